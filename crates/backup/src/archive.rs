@@ -22,7 +22,7 @@ use std::fmt;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use skein_data::{Change, ShardId, Timestamp};
+use skein_data::{Change, SLOTS, ShardId, Timestamp};
 use skein_format::PieceSource;
 
 use crate::place::Place;
@@ -159,13 +159,11 @@ impl Chain {
     }
 
     pub async fn pieces(&self, place: &Place) -> Result<Vec<Piece>> {
-        place.get(&self.base().base()).await
-    }
-
-    /// The names of its rows and changes.
-    pub async fn objects(&self, place: &Place) -> Result<BTreeSet<String>> {
-        let pieces = self.pieces(place).await?;
-        Ok(pieces.into_iter().flat_map(|piece| piece.names(self.base())).chain(self.segments()).collect())
+        let name = self.base().base();
+        let pieces: Vec<Piece> = place.get(&name).await?;
+        let slots = pieces.iter().flat_map(|piece| piece.first..=piece.last);
+        ensure!(slots.eq(0..SLOTS), "the backup is incomplete: {place}/{name} lacks slots");
+        Ok(pieces)
     }
 }
 

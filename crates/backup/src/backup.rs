@@ -17,7 +17,8 @@ use crate::base::Copier;
 use crate::nodes::{Nodes, PATIENCE};
 use crate::place::Place;
 use crate::progress::Progress;
-use crate::{replay, upkeep};
+use crate::replay::{self, Cut, Replay};
+use crate::upkeep;
 
 /// A segment ends at this size.
 const SEGMENT_BYTES: usize = 8 << 20;
@@ -50,25 +51,29 @@ pub struct Backup {
 #[error("a part of this backup has been pruned meanwhile; take another")]
 struct Pruned;
 
+/// The error of a run whose parent cannot be restored.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:#}")]
+struct Unrestorable(anyhow::Error);
+
 fn is_long(chain: &Chain) -> bool {
     Duration::from_millis(chain.span.to_ms - chain.span.from_ms) > CHAIN_LIMITS.0
         || chain.change_bytes > chain.base_bytes.max(CHAIN_LIMITS.1)
 }
 
 /// Why only a new base can help, if that is so.
-fn reason_for_base(error: &anyhow::Error) -> Option<&'static str> {
-    if error.is::<Pruned>() {
-        return Some("the last backup has been pruned meanwhile");
-    }
-    match error.downcast_ref()? {
-        FeedError::Gap(_) => {
-            Some("the cluster no longer has all changes since the last backup; see `keep_changes`")
+fn reason_for_base(error: &anyhow::Error) -> Option<String> {
+    let reason = match error.downcast_ref() {
+        Some(FeedError::Gap(_)) => {
+            "the cluster no longer has all changes since the last backup; see `keep_changes`"
         }
-        FeedError::NewOrigin => {
-            Some("the cluster was restored, rolled back or recovered by force since the last backup")
+        Some(FeedError::NewOrigin) => {
+            "the cluster was restored, rolled back or recovered by force since the last backup"
         }
-        _ => None,
-    }
+        _ if error.is::<Pruned>() => "the last backup has been pruned meanwhile",
+        _ => return error.downcast_ref().map(Unrestorable::to_string),
+    };
+    Some(reason.to_owned())
 }
 
 impl Backup {
@@ -159,29 +164,16 @@ impl Backup {
     async fn first_run(&self, is_full: bool) -> Result<Run> {
         let archive = Archive::of_cluster(&self.place, self.nodes.id()).await?;
         if let Some(last) = archive.latest().filter(|chain| !is_full && !is_long(chain)) {
-            let reason = match self.check_presence(&archive, last).await {
+            let reason = match archive.choose(None) {
                 Err(error) => format!("{error:#}"),
-                Ok(()) => match self.finished_run(Some(last)).await {
-                    Err(error) if let Some(reason) = reason_for_base(&error) => reason.to_owned(),
+                Ok(_) => match self.finished_run(Some(last)).await {
+                    Err(error) if let Some(reason) = reason_for_base(&error) => reason,
                     result => return result,
                 },
             };
             self.progress.say(&format!("This backup cannot be incremental: {reason}."));
         }
         self.finished_run(None).await
-    }
-
-    async fn check_presence(&self, archive: &Archive, chain: &Chain) -> Result<()> {
-        archive.choose(None)?;
-        let mut missing = chain.objects(&self.place).await?;
-        for (run, _) in &chain.links {
-            self.place
-                .objects(&run.folder())
-                .await?
-                .iter()
-                .for_each(|it| _ = missing.remove(it.location.as_ref()));
-        }
-        missing.first().map_or(Ok(()), |name| bail!("{name} is missing"))
     }
 
     /// A run that the place's label and the nodes know of.
@@ -204,9 +196,10 @@ impl Backup {
     pub(crate) async fn run(&self, id: RunId, parent: Option<&Chain>) -> Result<Run> {
         let Self { nodes, source, place, progress, open_for_ms } = self;
         place.put(&id.head(), &None::<Chain>).await?;
+        let start = source.now().await?;
         let cursor: Cursor = match parent {
             Some(parent) => parent.cursor.parse()?,
-            None => source.now().await?,
+            None => start.clone(),
         };
         ensure!(cursor.cluster() == nodes.id(), "another cluster answers at this one's addresses");
         let keep_tokens_ms = nodes.cluster.config.keep_tokens.as_millis() as u64;
@@ -214,23 +207,19 @@ impl Backup {
             parent.cloned().unwrap_or(Chain { cluster: nodes.id(), keep_tokens_ms, ..Chain::default() });
         chain.links.push((id, 0));
         chain.open_for_ms = *open_for_ms;
-        let (resolved, mut base_bytes) = (cursor.timestamp().counter, chain.base_bytes);
         let mut run = Run::new(self, id, chain, cursor);
-        let mark = run.read_during(async {
-            if parent.is_none() {
-                let progress = progress.begin("Copying all data");
-                base_bytes =
-                    Copier { nodes: nodes.clone(), place: place.clone(), run: id, resolved, progress }
-                        .copy()
-                        .await?;
-            } else {
-                progress.say("Copying the changes since the last backup");
-            }
-            anyhow::Ok(source.mark().await?)
-        });
-        let mark = mark.await??;
-        run.chain.base_bytes = base_bytes;
-        run.finish(mark).await?;
+        if let Some(parent) = parent {
+            progress.say("Copying the changes since the last backup");
+            run.read_during(Replay::checked(place, parent, Cut::end_of(parent), progress))
+                .await?
+                .map_err(Unrestorable)?;
+        } else {
+            let (resolved, progress) = (start.timestamp().counter, progress.begin("Copying all data"));
+            let copier = Copier { nodes: nodes.clone(), place: place.clone(), run: id, resolved, progress };
+            run.chain.base_bytes = run.read_during(copier.copy()).await??;
+        }
+        run.read_to(start.timestamp()).await?;
+        run.finish(source.mark().await?).await?;
         run.check_unpruned().await?;
         Ok(run)
     }
@@ -261,7 +250,9 @@ pub(crate) struct Run {
     cursor: (Cursor, Instant),
     /// The same as a Unix time.
     read_ms: u64,
-    /// The latest time of any transaction so far.
+    /// Where the chain is to end, once that is known.
+    mark: Option<Timestamp>,
+    /// The latest time of any transaction that it has read, up to the mark.
     latest_ms: u64,
     /// The shards whose delay the user has been told of.
     delayed: BTreeSet<u16>,
@@ -281,6 +272,7 @@ impl Run {
             segment,
             cursor: (cursor, Instant::now()),
             read_ms,
+            mark: None,
             latest_ms,
             delayed,
         }
@@ -296,7 +288,9 @@ impl Run {
     async fn read(&mut self) -> Result<()> {
         let Batch { commits, cursor, unix_ms, .. } = self.reader.next().await?;
         for commit in commits {
-            self.latest_ms = self.latest_ms.max(replay::time_of(&commit.parts));
+            if self.mark.is_none_or(|mark| commit.timestamp <= mark) {
+                self.latest_ms = self.latest_ms.max(replay::time_of(&commit.parts));
+            }
             skein_format::encode(&&commit.parts[..], &mut self.segment);
         }
         if cursor != self.cursor.0 {
@@ -356,9 +350,8 @@ impl Run {
         if last > self.chain.last { self.save(last, self.read_ms).await } else { Ok(()) }
     }
 
-    /// Reads up to a mark, and ends the chain there.
-    async fn finish(&mut self, mark: Timestamp) -> Result<()> {
-        while self.cursor.0.timestamp() < mark || self.read_ms == 0 {
+    async fn read_to(&mut self, goal: Timestamp) -> Result<()> {
+        while self.cursor.0.timestamp() < goal || self.read_ms == 0 {
             self.read().await?;
             ensure!(
                 self.cursor.1.elapsed() < PATIENCE,
@@ -366,7 +359,17 @@ impl Run {
                 PATIENCE.as_secs()
             );
         }
-        self.save(mark, self.read_ms.max(self.latest_ms)).await
+        Ok(())
+    }
+
+    /// Ends the chain at a mark that was begun after the last read.
+    ///
+    /// The mark has all that was acknowledged by the time of that read, or of its own last transaction. So the later of those is its moment.
+    async fn finish(&mut self, mark: Timestamp) -> Result<()> {
+        let before_ms = self.read_ms;
+        (self.mark, self.cursor.1) = (Some(mark), Instant::now());
+        self.read_to(mark).await?;
+        self.save(mark, before_ms.max(self.latest_ms)).await
     }
 }
 

@@ -1,7 +1,10 @@
 //! Copying a base: every slot once, from a follower of whichever shard has it just then.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result};
-use skein_cluster::{NodeReport, Role};
+use skein_cluster::{ClusterStatus, NodeReport, Role};
+use skein_data::{SLOTS, ShardId};
 use skein_format::PieceFrame;
 use tokio::task::JoinSet;
 
@@ -44,13 +47,26 @@ impl Share {
     }
 }
 
+fn owner(status: &ClusterStatus, slot: u16) -> Option<ShardId> {
+    let has_it = |&[first, last]: &[u16; 2]| (first..=last).contains(&slot);
+    status.shards.iter().find(|shard| shard.slots.iter().any(has_it)).map(|shard| shard.id)
+}
+
+/// Divides all slots by their owners. Those without a known one are a share like any other.
+fn divide(owner: impl Fn(u16) -> Option<ShardId>) -> impl Iterator<Item = Vec<[u16; 2]>> {
+    let mut shares = BTreeMap::<_, Vec<_>>::new();
+    for run in Vec::from_iter(0..SLOTS).chunk_by(|&one, &next| owner(one) == owner(next)) {
+        shares.entry(owner(run[0])).or_default().push([run[0], run[run.len() - 1]]);
+    }
+    shares.into_values()
+}
+
 impl Copier {
     /// Returns the base's uncompressed size.
     pub async fn copy(&self) -> Result<u64> {
         let status = self.nodes.status().await?;
-        let mut shares = JoinSet::from_iter(
-            status.shards.iter().map(|shard| self.clone().copy_share(shard.slots.clone())),
-        );
+        let shares = divide(|slot| owner(&status, slot));
+        let mut shares = JoinSet::from_iter(shares.map(|ranges| self.clone().copy_share(ranges)));
         let (mut pieces, mut bytes) = (Vec::new(), 0);
         while let Some(share) = shares.join_next().await {
             let share = share??;
@@ -106,11 +122,13 @@ impl Copier {
     /// The replica of the slot's owner that has failed least, and of those a follower.
     async fn choose(&self, slot: u16, failed: &[String]) -> Result<Option<NodeReport>> {
         let status = self.nodes.status().await?;
-        let owners = status
+        let owner = owner(&status, slot);
+        let active = status
             .shards
             .iter()
-            .filter(|it| it.slots.iter().any(|&[first, last]| (first..=last).contains(&slot)));
-        let active = owners.flat_map(|shard| &shard.nodes).filter(|node| node.is_active());
+            .filter(|shard| Some(shard.id) == owner)
+            .flat_map(|shard| &shard.nodes)
+            .filter(|node| node.is_active());
         let rank = |node: &&NodeReport| {
             (failed.iter().filter(|id| **id == node.id).count(), node.role == Some(Role::Leader))
         };
@@ -150,5 +168,16 @@ impl Copier {
             share.uploads.spawn(async move { place.put(&name, &rows).await });
             share.objects += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_for_which_the_status_shows_no_owner_are_copied_too() {
+        let shares = divide(|slot| (100..200).contains(&slot).then_some(0));
+        assert_eq!(Vec::from_iter(shares), [vec![[0, 99], [200, SLOTS - 1]], vec![[100, 199]]]);
     }
 }

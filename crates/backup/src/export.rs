@@ -32,7 +32,7 @@ pub async fn export(
     let place = Place::create(&folder.path().join("backup").to_string_lossy())?;
     let chain =
         Backup::new(cluster, place.clone(), progress.clone()).await?.run(RunId::new(), None).await?.chain;
-    let replay = Replay::new(&place, &chain, Cut { last: chain.last, until_ms: None }, &progress).await?;
+    let replay = Replay::new(&place, &chain, Cut::end_of(&chain), &progress).await?;
     // The collections of one slot, with their pages.
     let (mut collections, mut last_slot) = (Records::new(), 0);
     for &piece in &replay.pieces {

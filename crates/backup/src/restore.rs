@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use skein_client::{Command, Connection};
 use skein_cluster::{ClusterStatus, NodeReport, RemoteCluster};
-use skein_data::{Control, Moment, RestoreStage, RowsBuilder, SLOTS, ShardId, Space, Write};
+use skein_data::{Control, Moment, RestoreStage, SLOTS, ShardId, Space, Write};
 use skein_format::PieceFrame;
 use tokio::task::JoinSet;
 
@@ -20,11 +20,7 @@ use crate::archive::{Archive, Chain, Piece};
 use crate::nodes::{Link, Nodes, PATIENCE, Patience};
 use crate::place::Place;
 use crate::progress::Progress;
-use crate::replay::{Cut, PieceRows, Replay};
-use crate::upkeep;
-
-/// The size of a fill. Three times as much was no faster: see `journal/resizing-stalls.md`.
-const FILL_BYTES: usize = 512 << 10;
+use crate::replay::{Cut, Fills, Owners, Replay};
 
 /// How many pieces are loaded at once for each shard, and in all.
 const LOADERS: (usize, usize) = (6, 96);
@@ -46,11 +42,6 @@ pub struct Restore {
     progress: Progress,
 }
 
-async fn checked(place: &Place, chain: &Chain, cut: Cut, progress: &Progress) -> Result<Arc<Replay>> {
-    upkeep::check(place, &[chain], progress).await?;
-    Replay::new(place, chain, cut, progress).await
-}
-
 impl Restore {
     /// Reads the backup of a Unix time, or else the latest.
     pub async fn prepare(place: &Place, until_ms: Option<u64>, progress: Progress) -> Result<Self> {
@@ -61,7 +52,7 @@ impl Restore {
                 .say("A later backup was interrupted, or is still running. The last finished one is used.");
         }
         archive.unreadable.values().for_each(|error| progress.say(&format!("Passing over this: {error:#}")));
-        let replay = checked(place, chain, Cut { last: chain.last, until_ms }, &progress).await?;
+        let replay = Replay::checked(place, chain, Cut { last: chain.last, until_ms }, &progress).await?;
         Ok(Self { time_ms: until_ms.unwrap_or(chain.span.to_ms), archive, until_ms, replay, progress })
     }
 
@@ -113,7 +104,8 @@ impl Restore {
         )?;
         self.progress
             .say("Going on with the moment of the interrupted restore, which is not the backup's latest.");
-        checked(&self.archive.place, chain, Cut { last: moment.last, until_ms: None }, &self.progress).await
+        Replay::checked(&self.archive.place, chain, Cut { last: moment.last, until_ms: None }, &self.progress)
+            .await
     }
 }
 
@@ -126,6 +118,7 @@ fn stage_of(status: &ClusterStatus) -> RestoreStage {
 struct Target {
     nodes: Nodes,
     status: Arc<ClusterStatus>,
+    owners: Owners,
 }
 
 impl Target {
@@ -133,10 +126,12 @@ impl Target {
         let mut patience = Patience::default();
         loop {
             let status = nodes.status().await?;
-            if status.is_serving() {
-                return Ok(Self { nodes, status });
-            }
-            let problem = status.first_problem().unwrap_or_default();
+            let ranges = status.shards.iter().flat_map(|it| it.slots.iter().map(|&range| (range, it.id)));
+            let problem = match Owners::new(ranges) {
+                _ if !status.is_serving() => status.first_problem().unwrap_or_default(),
+                Ok(owners) => return Ok(Self { nodes, status, owners }),
+                Err(error) => error.to_string(),
+            };
             let error = anyhow!("start the new cluster's nodes first; {problem}");
             ensure!(status.nodes().any(|node| node.status.is_some()), error);
             patience.bear(error).await?;
@@ -152,13 +147,9 @@ impl Target {
         let close = Control::restore(self.shards(), RestoreStage::Closed, 0);
         let closed = Sender::new(&self.nodes).commit(&close).await?;
         *self = Self::find(self.nodes.clone()).await?;
-        for shard in self.status.shards.iter() {
-            for &slots in &shard.slots {
-                if self.has_rows(shard.id, slots, closed).await? {
-                    self.enter(RestoreStage::Declined, 0).await?;
-                    bail!(IS_USED);
-                }
-            }
+        if self.has_rows(closed).await? {
+            self.enter(RestoreStage::Declined, 0).await?;
+            bail!(IS_USED);
         }
         self.enter(RestoreStage::Filling(moment), 0).await
     }
@@ -177,10 +168,12 @@ impl Target {
         persist(async || tokio::time::timeout(PATIENCE, ask()).await?).await
     }
 
-    /// Whether these slots have a key or a token. What deleted keys have left does no harm.
-    async fn has_rows(&self, shard: ShardId, [mut first, last]: [u16; 2], closed: u64) -> Result<bool> {
+    /// Whether any slot has a key or a token. What deleted keys have left does no harm.
+    async fn has_rows(&self, closed: u64) -> Result<bool> {
         let counts = |(key, _): &Write| matches!(key.space, Space::Data | Space::Token);
-        while first <= last {
+        let mut first = 0;
+        while first < SLOTS {
+            let (shard, last) = (self.owners.of(first), self.owners.end_of_range(first));
             let end_of_empty_piece = async || {
                 let mut piece = self
                     .nodes
@@ -217,20 +210,14 @@ impl Target {
     }
 
     async fn load(&self, replay: &Arc<Replay>, progress: Progress) -> Result<()> {
-        let mut ranges = vec![(0, 0); SLOTS.into()];
-        for shard in self.status.shards.iter() {
-            shard
-                .slots
-                .iter()
-                .for_each(|&[first, last]| ranges[first.into()..=last.into()].fill((shard.id, last)));
-        }
+        let owners = self.owners.clone();
         // Every shard's first piece, then every shard's second, and so on.
         let (mut counts, mut pieces) = (BTreeMap::<_, u32>::new(), replay.pieces.clone());
         pieces.sort_by_cached_key(|piece| {
-            *counts.entry(ranges[usize::from(piece.first)].0).and_modify(|it| *it += 1).or_default()
+            *counts.entry(owners.of(piece.first)).and_modify(|it| *it += 1).or_default()
         });
         let work =
-            Arc::new(Work { replay: replay.clone(), ranges, pieces: Mutex::new(pieces.into()), progress });
+            Arc::new(Work { replay: replay.clone(), owners, pieces: Mutex::new(pieces.into()), progress });
         let count = (LOADERS.0 * self.shards().len()).min(LOADERS.1);
         let mut loaders = JoinSet::from_iter((0..count).map(|_| work.clone().load(Sender::new(&self.nodes))));
         while let Some(loaded) = loaders.join_next().await {
@@ -257,8 +244,7 @@ async fn leader(nodes: &Nodes, shard: ShardId) -> Result<NodeReport> {
 /// What the loaders share.
 struct Work {
     replay: Arc<Replay>,
-    /// For each slot, its owner and the last slot of its range.
-    ranges: Vec<(ShardId, u16)>,
+    owners: Owners,
     pieces: Mutex<VecDeque<Piece>>,
     progress: Progress,
 }
@@ -268,31 +254,11 @@ impl Work {
     async fn load(self: Arc<Self>, mut sender: Sender) -> Result<()> {
         let take = || self.pieces.lock().pop_front();
         while let Some(piece) = take() {
-            let (mut rows, mut fill, mut first) =
-                (PieceRows::new(self.replay.clone(), piece), RowsBuilder::default(), piece.first);
-            while let Some(batch) = rows.next().await? {
-                for (slot, key, record) in batch {
-                    if fill.bytes() >= FILL_BYTES || slot > self.ranges[usize::from(first)].1 {
-                        self.send(
-                            std::mem::replace(&mut first, slot),
-                            std::mem::take(&mut fill),
-                            &mut sender,
-                        )
-                        .await?;
-                    }
-                    fill.push(&key, Some(&record));
-                }
+            let mut fills = Fills::new(self.replay.clone(), piece, self.owners.clone());
+            while let Some((fill, bytes)) = fills.next().await? {
+                self.progress.advance(bytes).await;
+                sender.commit(&fill).await?;
             }
-            self.send(first, fill, &mut sender).await?;
-        }
-        Ok(())
-    }
-
-    async fn send(&self, first: u16, fill: RowsBuilder, sender: &mut Sender) -> Result<()> {
-        if fill.bytes() > 0 {
-            let (shard, last) = self.ranges[usize::from(first)];
-            self.progress.advance(fill.bytes() as u64).await;
-            sender.commit(&Control::fill(shard, first..=last, self.replay.moment, fill.finish())).await?;
         }
         Ok(())
     }

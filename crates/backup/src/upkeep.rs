@@ -9,23 +9,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use crate::archive::{AT_ONCE, Archive, Chain, RunId, Span};
 use crate::place::Place;
 use crate::progress::{Progress, now_ms};
+use crate::replay::{Cut, Replay};
 
 /// An unfinished run that has written nothing for this long is taken to be dead.
 const ABANDONED_AFTER_MS: u64 = 3_600_000;
-
-/// Reads every object of these chains, and checks its checksum.
-pub(crate) async fn check(place: &Place, chains: &[&Chain], progress: &Progress) -> Result<()> {
-    let (progress, mut names) = (progress.begin("Checking the backup"), BTreeSet::new());
-    for chain in chains {
-        names.append(&mut chain.objects(place).await?);
-    }
-    let read = stream::iter(names).map(async |name| place.get_checked(&name).await.map(|body| body.len()));
-    let mut read = read.buffer_unordered(AT_ONCE);
-    while let Some(bytes) = read.try_next().await? {
-        progress.advance(bytes as u64).await;
-    }
-    Ok(())
-}
 
 /// The head is emptied first and deleted last, so an interruption leaves a run that merely looks unfinished.
 pub(crate) async fn delete(place: &Place, runs: &[RunId]) -> Result<()> {
@@ -50,7 +37,9 @@ impl Place {
         let mut archive = Archive::load(self).await?;
         archive.unreadable.pop_last().map_or(Ok(()), |(_, error)| Err(error))?;
         archive.choose(None)?;
-        check(self, &archive.longest(), progress).await?;
+        for chain in archive.longest() {
+            Replay::checked(self, chain, Cut::end_of(chain), progress).await?;
+        }
         Ok(spans(&archive))
     }
 
@@ -61,7 +50,8 @@ impl Place {
         if plan.runs.is_empty() {
             return Ok((0, spans(&archive)));
         }
-        check(self, &[archive.choose(None)?], progress).await.context("nothing was deleted")?;
+        let latest = archive.choose(None)?;
+        Replay::checked(self, latest, Cut::end_of(latest), progress).await.context("nothing was deleted")?;
         for run in plan.bases.union(&plan.runs) {
             self.put(&run.closing(), &()).await?;
         }

@@ -2,6 +2,7 @@
 //!
 //! First the changes are sorted by slot, leaving out those that the slot's piece has already. Then each piece is read, and gets the rest.
 
+mod fills;
 mod rows;
 mod spill;
 #[cfg(test)]
@@ -9,11 +10,12 @@ mod tests;
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use skein_data::{Change, Key, Moment, Record, Row, SLOTS, ShardId, Space, Timestamp};
 use skein_format::PieceSource;
 
+pub(crate) use self::fills::{Fills, Owners};
 pub(crate) use self::rows::PieceRows;
 use self::spill::Spill;
 use crate::archive::{Chain, Parts, Piece};
@@ -22,6 +24,9 @@ use crate::progress::Progress;
 
 /// How many segments are fetched and decoded ahead.
 const SEGMENTS_AHEAD: usize = 8;
+
+/// How many pieces are checked at once.
+const CHECKERS: usize = 8;
 
 /// When a transaction reached the first of its shards.
 pub(crate) fn time_of(parts: &[(ShardId, Change)]) -> u64 {
@@ -35,6 +40,13 @@ pub(crate) struct Cut {
     pub until_ms: Option<u64>,
 }
 
+impl Cut {
+    /// A chain's latest moment.
+    pub fn end_of(chain: &Chain) -> Self {
+        Self { last: chain.last, until_ms: None }
+    }
+}
+
 /// A chain whose changes have been sorted.
 pub(crate) struct Replay {
     pub moment: Moment,
@@ -44,6 +56,23 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
+    /// Does all that a restore does, but for sending the fills. A moment is **restorable** if this succeeds, and no command has another test.
+    pub async fn checked(place: &Place, chain: &Chain, cut: Cut, progress: &Progress) -> Result<Arc<Self>> {
+        let replay = Self::new(place, chain, cut, progress).await?;
+        let (owners, progress) = (Owners::new([([0, SLOTS - 1], 0)])?, progress.begin("Checking the backup"));
+        let checks = stream::iter(replay.pieces.clone()).map(|piece| {
+            let (mut fills, progress) = (Fills::new(replay.clone(), piece, owners.clone()), progress.clone());
+            tokio::spawn(async move {
+                while let Some((_, bytes)) = fills.next().await? {
+                    progress.advance(bytes).await;
+                }
+                anyhow::Ok(())
+            })
+        });
+        checks.buffer_unordered(CHECKERS).map(|checked| checked?).try_collect::<()>().await?;
+        Ok(replay)
+    }
+
     pub async fn new(place: &Place, chain: &Chain, cut: Cut, progress: &Progress) -> Result<Arc<Self>> {
         progress.say("Sorting the changes");
         let pieces = chain.pieces(place).await?;
@@ -86,13 +115,8 @@ fn lacks(piece: &PieceSource, shard: ShardId, change: &Change) -> bool {
 
 impl Sorter {
     fn new(pieces: &[Piece]) -> Result<Self> {
-        let slots =
-            pieces.iter().flat_map(|piece| (piece.first..=piece.last).map(|slot| (slot, piece.source)));
-        ensure!(
-            slots.clone().map(|(slot, _)| slot).eq(0..SLOTS),
-            "the backup is incomplete: its base lacks slots"
-        );
-        Ok(Self { slots: slots.map(|(_, source)| (source, source.shard)).collect(), spill: Spill::new()? })
+        let sources = pieces.iter().flat_map(|piece| (piece.first..=piece.last).map(|_| piece.source));
+        Ok(Self { slots: sources.map(|source| (source, source.shard)).collect(), spill: Spill::new()? })
     }
 
     fn add(&mut self, shard: ShardId, change: &Change) -> Result<()> {

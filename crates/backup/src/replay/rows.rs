@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::iter::Peekable;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use skein_data::{Cost, Key, Record, Row, Rows, Space, Timestamp, Version, Write};
@@ -92,7 +92,7 @@ impl PieceRows {
             let place = place.clone();
             async { tokio::spawn(async move { Ok(place.get::<Rows>(&name).await?.unpack()) }).await? }
         });
-        let (objects, base) = (objects.buffered(2).boxed(), Vec::new().into_iter().peekable());
+        let (objects, base) = (objects.buffered(2).fuse().boxed(), Vec::new().into_iter().peekable());
         Self { replay, piece, objects, base, next_slot: piece.first, changes: Changes::default() }
     }
 
@@ -113,6 +113,7 @@ impl PieceRows {
             batch.push_new(slot, &mut self.changes.keys);
             batch.push_new(slot, &mut self.changes.others);
             if self.next_slot > self.piece.last {
+                ensure!(self.base.peek().is_none(), "the backup has rows out of order, up to slot {slot}");
                 break;
             }
             self.changes = Changes::default();

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_COST_BYTES;
 use crate::{Blob, Cost, Key, Record, Space};
 
 /// Writes, encoded. Only the thread that reads them from a store, and those that write them to one, look inside.
@@ -17,6 +18,11 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// A fill ends with the row that takes it to this size. Three times as much was no faster: see `journal/resizing-stalls.md`.
+    pub const FILL_BYTES: usize = 512 << 10;
+    /// So no fill is larger than this, for no row is larger than all that a transaction may cost.
+    pub const MAX_FILL_BYTES: usize = Self::FILL_BYTES + MAX_COST_BYTES as usize;
+
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.count == 0
@@ -38,7 +44,7 @@ impl Rows {
         (0..self.count).map(next).collect()
     }
 
-    /// Whether they can be unpacked, and are all keys, tokens and pages of these slots.
+    /// Whether they fit a fill, can be unpacked, and are all keys, tokens and pages of these slots.
     pub(super) fn are_records_of(&self, slots: RangeInclusive<u16>) -> bool {
         let check = |rest, _| {
             let ((key, record), rest) = postcard::take_from_bytes::<(Key, Option<Record>)>(rest).ok()?;
@@ -49,7 +55,8 @@ impl Rows {
             };
             (is_named && record.is_some() && slots.contains(&key.moves_with()?)).then_some(rest)
         };
-        (0..self.count).try_fold(&self.packed[..], check).is_some_and(<[u8]>::is_empty)
+        self.packed.len() <= Self::MAX_FILL_BYTES
+            && (0..self.count).try_fold(&self.packed[..], check).is_some_and(<[u8]>::is_empty)
     }
 }
 

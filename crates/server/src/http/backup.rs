@@ -12,8 +12,7 @@ use axum::extract::{DefaultBodyLimit, Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use futures_util::{FutureExt, StreamExt};
-use skein_data::limits::MAX_TRANSACTION_BYTES;
-use skein_data::{Control, Export, SLOTS};
+use skein_data::{Control, Export, Rows, SLOTS};
 use skein_protocol::{PieceFrame, PieceSource, TxnTable};
 use skein_storage::Pinned;
 use tokio::runtime::Handle;
@@ -24,6 +23,9 @@ use crate::monitoring::Observer;
 use crate::replica_handle::Mail;
 
 const FRAME_BYTES: usize = 4 << 20;
+
+/// The rows of the largest fill, and the few numbers around them.
+const MAX_STEP_BYTES: usize = Rows::MAX_FILL_BYTES + (1 << 10);
 
 /// A piece ends with the slot that takes it to this many frames. So no checkpoint is pinned for long, and a failure loses little.
 const PIECE_FRAMES: usize = 8;
@@ -50,7 +52,7 @@ pub(super) fn routes() -> Router<Arc<Observer>> {
     Router::new()
         .route("/backup/{cluster}/piece/{first}/{last}/{resolved}", get(piece))
         .route("/backup/{cluster}/reaches/{unix_ms}", post(note_backup))
-        .route("/restore/{cluster}", post(restore).layer(DefaultBodyLimit::max(MAX_TRANSACTION_BYTES)))
+        .route("/restore/{cluster}", post(restore).layer(DefaultBodyLimit::max(MAX_STEP_BYTES)))
 }
 
 fn unavailable(reason: &'static str) -> Failure {

@@ -2,6 +2,7 @@
 
 mod bookings;
 mod damage;
+mod limits;
 mod moments;
 mod s3;
 mod targets;

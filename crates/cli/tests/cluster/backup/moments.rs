@@ -294,3 +294,36 @@ fn a_backup_whose_rows_were_pruned_as_abandoned_does_not_succeed() {
     let verified = place.command("verify-backup --from").output().unwrap();
     assert!(!has_succeeded && verified.status.success(), "{has_succeeded} {verified:?}");
 }
+
+/// The mark's last steps then wait for the silent follower, while the writes go on.
+#[test]
+fn a_backup_and_an_export_beside_a_paused_follower_are_dated_by_their_cut() {
+    const LEASE_MS: u64 = 1_000;
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    cluster.fault(Fault::Pause, "s0c");
+    // When each write was answered.
+    let mut answered_ms = Vec::new();
+    let mut write = || {
+        let lease = format!("SET lease ann PX {LEASE_MS}");
+        assert!(!cluster.ask("s0a", &["MULTI", "INCR count", &lease, "EXEC"]).is_error(""));
+        answered_ms.push(unix_ms());
+    };
+    (0..2).for_each(|_| write());
+    let keys = std::thread::scope(|scope| {
+        let commands = scope.spawn(|| (succeeds(&mut place.backup(&cluster, "")), export(&cluster, "")).1);
+        eventually("the commands", || (write(), commands.is_finished()).1);
+        commands.join().unwrap()
+    });
+    write();
+
+    let moment_ms = reach_ms(&place);
+    let count_in =
+        |keys: &BTreeMap<String, Value>| keys["count"]["value"].as_str().unwrap().parse::<usize>().unwrap();
+    let first_lacking_ms =
+        answered_ms[count_in(&export(&place.restore(1, &format!("--until {moment_ms}")), ""))];
+    assert!(first_lacking_ms + 100 >= moment_ms, "{moment_ms} lacks a write of {first_lacking_ms}");
+
+    // Only a machine that stalls the writer lets the lease end.
+    let count = count_in(&keys);
+    assert!(keys.contains_key("lease") || answered_ms[count] - answered_ms[count - 2] >= LEASE_MS - 100);
+}
