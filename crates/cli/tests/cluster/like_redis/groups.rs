@@ -2,6 +2,9 @@
 //!
 //! Entries become idle only by `XCLAIM … IDLE`, in steps that are far longer than the test.
 
+use skein_cluster::Spec;
+use skein_data::Level;
+
 use super::collections::{Pair, in_script};
 use super::wire::{Wire, Words, words};
 use super::{Dealer, Redis};
@@ -40,7 +43,8 @@ const EDGES: &str = "XGROUP, XGROUP BAD, XGROUP HELP x, XGROUP CREATE u g, XGROU
 
 #[test]
 fn consumer_groups_get_the_replies_that_redis_gives() {
-    let cluster = Cluster::start(3);
+    // The next level differs only in `lag`, which Redis 7.0 has wrong after a trim.
+    let cluster = Cluster::start_like(Spec { level: Some(Level::GROUPS), ..Spec::default() }, 3);
     let Some((redis, _)) = Redis::start(&cluster) else { return };
     let (mut dealer, mut recent) = (Dealer::new(), Vec::new());
     let mut wires = Vec::from_iter(cluster.ids().into_iter().flat_map(|id| {
