@@ -1,5 +1,7 @@
 //! A block's answer does not depend on the level of the node that plans it or shows it.
 
+mod releases;
+
 use skein_commands::Session;
 use skein_data::Level;
 
