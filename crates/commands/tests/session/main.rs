@@ -1,6 +1,7 @@
 //! Sessions, driven through their public interface against a database in memory.
 
 mod bounds;
+mod channels;
 mod fetching;
 mod guesses;
 mod levels;
@@ -11,3 +12,4 @@ mod resends;
 mod scripts;
 mod stamps;
 mod transcripts;
+mod turns;
