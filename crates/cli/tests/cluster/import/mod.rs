@@ -89,6 +89,10 @@ fn stream_words(ask: &mut impl FnMut(String) -> Vec<String>, key: &str) -> Vec<S
     let info =
         ask(format!("XINFO STREAM {key} FULL")).into_iter().skip_while(|word| word != "last-generated-id");
     let mut all = Vec::from_iter(info.filter(|word| !is_recent(word)));
+    // A lag follows from the rest, and Redis 7.0 has it wrong after a trim.
+    while let Some(at) = all.iter().position(|word| word == "lag") {
+        all.drain(at..at + 2);
+    }
     let groups = all.windows(2).filter(|pair| pair[1] == "last-delivered-id").map(|pair| pair[0].clone());
     for group in Vec::from_iter(groups) {
         let pending = ask(format!("XPENDING {key} {group} - + 999999"));
