@@ -17,16 +17,19 @@ A node that is being replaced hangs up in the same way.
 After a write without a token, the node only shuts down its sending side, and closes the socket half a second after the last reply (`frontend/clients/lingering.rs`).
 With that, all of 48 connections ended in an orderly close, and none missed a reply.
 
-What stays: a stop must end. So a client that takes longer than that to read its replies can still lose them, and a pipeline that outlasts the second of grace is answered only in part.
+A slower reader still lost the replies that waited in the node's kernel. A model staged that with 60,010 `INCR`s whose replies were read 5 s after SIGTERM, and got 17,280.
+So while replies are unacknowledged, the node now throws away the unread input before it closes. The kernel then delivers them even after the process has ended, and all 60,010 came.
+
+What stays: a stop must end. So replies are lost if they do not fit in the two kernels within 3 s, or if the client sends again after the close and before it reads. And a pipeline that outlasts the second of grace is answered only in part.
 A library that resends whole pipelines then repeats that part, as after any lost connection.
 
 ## Test
 
-`crates/server/src/frontend/clients/tests.rs`: `a_node_that_stops_or_is_replaced_does_not_reset_a_connection_that_it_has_just_told_of_a_write`.
+`crates/server/src/frontend/tests.rs`: `a_slow_reader_gets_the_replies_that_a_stopped_node_has_left_with_its_kernel` and `a_node_that_stops_or_is_replaced_does_not_reset_a_connection_that_it_has_just_told_of_a_write`.
 
 ## Cost
 
-A node that has just answered such a write takes up to half a second longer to stop.
+A node that has just answered such a write takes up to half a second longer to stop, or 3 s if that client keeps sending without reading.
 
 ## Attempts that failed
 
