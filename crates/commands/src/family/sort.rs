@@ -1,6 +1,6 @@
 //! `SORT`, whose patterns may name keys on any shards.
 
-use skein_data::limits::ELEMENT_OVERHEAD_BYTES;
+use skein_data::limits::{ELEMENT_OVERHEAD_BYTES, MAX_KEY_BYTES};
 use skein_data::{Blob, Contents, HashOp, Op, Output, Score, ValueType};
 
 use super::collections::{Parsed, float};
@@ -55,7 +55,7 @@ impl<'a> Pattern<'a> {
         }
     }
 
-    /// A key of the wrong type counts as missing.
+    /// A key of the wrong type counts as missing, and so does a name that is too long for any.
     fn look_up(&self, element: &Blob, data: &mut Access) -> Result<Option<Blob>, Error> {
         data.charge((ELEMENT_OVERHEAD_BYTES + element.len()) as u64)?;
         let (key, field) = match *self {
@@ -63,6 +63,9 @@ impl<'a> Pattern<'a> {
             Self::Nothing => return Ok(None),
             Self::Key { prefix, suffix, field } => ([prefix, element, suffix].concat(), field),
         };
+        if key.len() > MAX_KEY_BYTES {
+            return Ok(None);
+        }
         let op = match (data.value_type(&key)?, field) {
             (Some(ValueType::String), None) => Op::Get,
             (Some(ValueType::Hash), Some(field)) => HashOp::Get(Blob::new(field)).into(),
@@ -95,7 +98,8 @@ impl<'a> Sort<'a> {
     }
 
     fn run(self, data: &mut Access) -> Result<Output, Error> {
-        let mut elements = match data.value_type(self.key)? {
+        let value_type = data.value_type(self.key)?;
+        let mut elements = match value_type {
             None => Vec::new(),
             Some(kind @ (ValueType::List | ValueType::Set | ValueType::SortedSet)) => {
                 data.read(self.key, Op::read_all(kind))?.elements()
@@ -104,7 +108,15 @@ impl<'a> Sort<'a> {
         };
         match &self.by {
             Some(Pattern::Itself | Pattern::Nothing) => {}
-            by => elements = self.in_order(elements, by.as_ref().unwrap_or(&Pattern::Itself), data)?,
+            by => {
+                // As in Redis, equal texts keep a list's order, in both directions. Other ties go by the elements.
+                let is_stable = self.is_alphabetical && value_type == Some(ValueType::List);
+                if is_stable && self.is_descending {
+                    elements.reverse();
+                }
+                elements =
+                    self.in_order(elements, by.as_ref().unwrap_or(&Pattern::Itself), is_stable, data)?;
+            }
         }
         if self.is_descending {
             elements.reverse();
@@ -127,7 +139,13 @@ impl<'a> Sort<'a> {
         Ok(Output::count(count))
     }
 
-    fn in_order(&self, elements: Vec<Blob>, by: &Pattern, data: &mut Access) -> Result<Vec<Blob>, Error> {
+    fn in_order(
+        &self,
+        elements: Vec<Blob>,
+        by: &Pattern,
+        is_stable: bool,
+        data: &mut Access,
+    ) -> Result<Vec<Blob>, Error> {
         let weigh = |element| match by.look_up(&element, data)? {
             text if self.is_alphabetical => Ok((0.0, text, element)),
             text => {
@@ -142,7 +160,10 @@ impl<'a> Sort<'a> {
             }
         };
         let mut weighed = elements.into_iter().map(weigh).collect::<Result<Vec<_>, Error>>()?;
-        weighed.sort_unstable_by(|one, other| one.partial_cmp(other).expect("no score is NaN"));
+        weighed.sort_by(|one, other| match is_stable {
+            true => one.1.cmp(&other.1),
+            false => one.partial_cmp(other).expect("no score is NaN"),
+        });
         Ok(weighed.into_iter().map(|(.., element)| element).collect())
     }
 }

@@ -138,3 +138,19 @@ fn a_given_ttl_that_changes_at_once_shares_no_transaction_with_that_of_another_s
     let [at_once, soon, later] = [1_500, 1_505, 2_000].map(longest);
     assert!(at_once <= 3 && soon <= 3 && later >= 200, "{at_once}, {soon}, {later}");
 }
+
+/// Redis serves the reader between the two commands.
+#[test]
+#[should_panic(expected = "the reader has missed it")]
+fn a_blocked_reader_gets_an_entry_that_is_trimmed_at_once() {
+    let (mut memory, mut reader, mut writer) = (Memory::default(), Session::new(1), Session::new(2));
+    reader.receive(b"XREAD BLOCK 0 STREAMS s 0\r\n");
+    let (id, attempt) = reader.poll_request(&memory).unwrap();
+    memory.answer(&mut reader, id, attempt);
+    let (wait, _) = reader.poll_request(&memory).unwrap();
+    writer.receive(b"XADD s 1-1 f v\r\nXTRIM s MAXLEN 0\r\n");
+    memory.serve(&mut writer);
+    reader.end_wait(wait, 0);
+    memory.serve(&mut reader);
+    assert!(!reader.output().is_empty(), "the reader has missed it");
+}

@@ -136,6 +136,7 @@ transcripts!(
     expiry,
     time,
     all_keys,
+    sorting,
     streams,
     strings,
     transactions,
