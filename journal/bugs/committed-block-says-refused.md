@@ -12,9 +12,9 @@ At level 1 the command does not read the groups. That the stream had some was no
 
 ## Fix
 
-No reply to a commit has an error any more. If an upgrade overtakes the command, it shows the true number of groups, with null for all their figures.
+The block is refused before it is sent, unless its node knows that level 1 is still active everywhere. If a whole upgrade passes between that and the commit, the command shows the true number of groups, with null for all their figures.
 A step that fails on a stream with groups would be better, but level 1 has none, and nodes of 0.2.0 could not run a new one.
 
 ## Test
 
-`crates/commands/tests/session/levels.rs`: `a_node_that_is_behind_shows_saved_groups_and_no_error_after_a_commit`.
+`crates/commands/tests/session/levels`: `a_block_does_not_run_at_the_level_that_it_was_queued_at` and `a_node_that_is_behind_shows_saved_groups_and_no_error_after_a_commit`.

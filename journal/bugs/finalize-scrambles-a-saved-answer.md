@@ -23,7 +23,8 @@ A rejection has only a position. It is read in the layout in which that step cou
 
 ## Tests
 
-`crates/commands/tests/session/levels.rs`. `a_saved_rejection_that_fits_two_commands_names_the_same_one_at_every_level` is expected to fail.
+`crates/commands/tests/session/levels`. `a_saved_rejection_that_fits_two_commands_names_the_same_one_at_every_level` is expected to fail.
+`releases.rs` resends every command at every level, against the records that the code of 0.1.0 and 0.2.0 saved for it.
 
 ## Cost
 

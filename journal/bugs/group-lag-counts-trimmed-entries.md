@@ -18,7 +18,7 @@ Mending the counter when the group reads, as later versions of Redis do, would l
 
 ## Test
 
-`crates/commands/tests/session/levels.rs`: `a_lag_leaves_out_trimmed_entries_from_the_third_level_on`.
+`crates/commands/tests/session/levels`: `a_lag_leaves_out_trimmed_entries_from_the_third_level_on`.
 
 ## Cost
 

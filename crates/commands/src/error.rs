@@ -198,6 +198,13 @@ impl Error {
         if needed <= active { Ok(()) } else { Err(Self::LevelNotActive { needed, active }) }
     }
 
+    pub fn level_is_unknown() -> Self {
+        Self::Refused(
+            "this node has not heard the cluster's level yet, or an upgrade is being finalized; try again"
+                .into(),
+        )
+    }
+
     /// The reply to an `EXEC` that this error has aborted.
     pub fn aborts(self) -> Self {
         Self::Aborted(Box::new(self))

@@ -8,8 +8,8 @@ use skein_data::{
     parse_integer,
 };
 
-use crate::Args;
 use crate::error::Error;
+use crate::{Args, NodeInfo};
 
 /// Positions rise from step to step, so the steps of one command are a range, and so are its outputs.
 #[derive(Default)]
@@ -24,6 +24,12 @@ pub(crate) struct Plan {
     pub visible_shard: Option<(ShardId, SlotMap)>,
     /// The active level, for a command whose steps depend on it.
     pub level: Level,
+    /// The cluster may have a higher one.
+    pub doubts_level: bool,
+    /// A command has left out a stream's groups, since that level has none.
+    pub omits_groups: bool,
+    /// A command is missing, since the node could not tell whether its level is active.
+    pub is_incomplete: bool,
     payload_bytes: usize,
     skipped_positions: usize,
     /// Set for a script's calls, which must draw the same elements when the script is run again.
@@ -59,6 +65,12 @@ impl Plan {
     pub fn start_call(&mut self) {
         self.transaction.steps.clear();
         self.payload_bytes = 0;
+    }
+
+    /// A resend may have committed at a higher level, so it must not get an error that passes for its outcome.
+    pub fn level_refusal(&self, node: &dyn NodeInfo) -> Option<Error> {
+        let may_have_groups = || !node.knows_level() || node.level() >= Level::GROUPS;
+        (self.is_incomplete || (self.omits_groups && may_have_groups())).then(Error::level_is_unknown)
     }
 
     pub fn next_position(&self) -> u32 {

@@ -48,6 +48,11 @@ impl OwnLevels {
         self.has_asked.load(SeqCst) || self.active() >= release().newest
     }
 
+    /// Whether no other node can have a higher active level. Once all are bound, they activate at different moments.
+    pub fn is_settled(&self) -> bool {
+        self.is_known() && self.bound.load(SeqCst) == self.active.load(SeqCst)
+    }
+
     /// Nodes that know the cluster's level have told it theirs.
     pub fn note_asked(&self) {
         self.has_asked.store(true, SeqCst);

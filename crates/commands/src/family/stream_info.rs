@@ -53,7 +53,10 @@ pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
             StreamShape::Groups { is_short },
         ),
         (b"consumers", names @ [_, _]) => {
-            Error::unless_active(Level::GROUPS, plan.level)?;
+            match is_short && plan.doubts_level {
+                true => plan.is_incomplete = true,
+                false => Error::unless_active(Level::GROUPS, plan.level)?,
+            }
             return groups::on_group(plan, names, GroupAction::Consumers, Form::Consumers);
         }
         _ => return XINFO.plan_fall_back(args[0]),
@@ -62,5 +65,6 @@ pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
         .into_iter()
         .chain(reads.into_iter().flatten())
         .try_for_each(|op| plan.push(args[1], op.into()))?;
+    plan.omits_groups |= shape.is_short() == Some(true);
     Ok(Shape::Stream(shape))
 }

@@ -11,7 +11,7 @@ use skein_data::{Op, Step, Transaction};
 
 use crate::interpreter::Work;
 use crate::limits::{MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
-use crate::node::ScriptHost;
+use crate::node::NodeInfo;
 use crate::one_clock::FewClocks;
 use crate::plan::Plan;
 use crate::reply::{ReplyFormat, Shape};
@@ -79,12 +79,12 @@ pub(super) struct Combination<'a> {
     entries: usize,
     has_watches: bool,
     clocks: FewClocks<'a>,
-    host: &'a dyn ScriptHost,
+    host: &'a dyn NodeInfo,
 }
 
 impl<'a> Combination<'a> {
     /// `has_watches` says that the next block needs guards, which it gets only once it is at the front.
-    pub fn new(max_units: usize, has_watches: bool, host: &'a dyn ScriptHost) -> Self {
+    pub fn new(max_units: usize, has_watches: bool, host: &'a dyn NodeInfo) -> Self {
         let (plans, traits) = Default::default();
         let clocks = FewClocks::new(host.slot_map());
         Self {
@@ -110,6 +110,7 @@ impl<'a> Combination<'a> {
         self.offered += 1;
         let (plan, format) = match work {
             Work::Reply(_) => return true,
+            Work::Run(plan, _) if plan.level_refusal(self.host).is_some() => return false,
             Work::Run(plan, format) if !plan.is_empty() && !plan.walks() && plan.waiting.is_none() => {
                 (plan, format)
             }

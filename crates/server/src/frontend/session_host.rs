@@ -129,7 +129,7 @@ impl NodeInfo for SessionHost {
     }
 
     fn knows_level(&self) -> bool {
-        self.membership.levels.is_known()
+        self.membership.levels.is_settled()
     }
 
     fn testimony(&self) -> Option<[u64; 3]> {

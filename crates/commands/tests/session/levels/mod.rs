@@ -63,14 +63,17 @@ fn a_saved_rejection_that_fits_two_commands_names_the_same_one_at_every_level() 
     assert_resend_reads_the_same("XINFO GROUPS s; REQUIRE s EXISTS; REQUIRE s ABSENT; EXEC", "-DECLINED");
 }
 
+/// Version 0.2.0 runs such a block. Here the level goes back before `EXEC`, which would else be refused.
 #[test]
-fn the_level_may_rise_while_a_block_is_queued() {
+fn an_answer_is_read_right_if_the_level_rose_while_its_block_was_queued() {
     let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
-    let (head, tail) = ("MULTI; ONCE t SENT 0; XINFO GROUPS s; LPOP jobs", "XINFO GROUPS s; GET owner; EXEC");
+    let (head, tail) = ("MULTI; ONCE t SENT 0; XINFO GROUPS s; LPOP jobs", "XINFO GROUPS s; GET owner");
     ask(memory, session, Level::FIRST, &format!("{KEYS}; {head}"));
-    let first = ask(memory, session, Level::NEWEST, tail);
+    ask(memory, session, Level::NEWEST, tail);
+    let first = ask(memory, session, Level::FIRST, "EXEC");
     assert_eq!(first, "*5 +OK *0 $3 one *0 $3 ann ");
-    levels().for_each(|level| assert_eq!(ask(memory, session, level, &format!("{head}; {tail}")), first));
+    levels()
+        .for_each(|level| assert_eq!(ask(memory, session, level, &format!("{head}; {tail}; EXEC")), first));
 }
 
 #[test]
@@ -102,5 +105,50 @@ fn a_lag_leaves_out_trimmed_entries_from_the_third_level_on() {
                 assert!(reply.contains(&format!("lag :{lag} ")), "{kept} kept, {read} read: {reply}");
             }
         }
+    }
+}
+
+#[test]
+fn a_node_that_doubts_its_level_refuses_only_what_depends_on_that() {
+    let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+    ask(memory, session, Level::NEWEST, "XGROUP CREATE s mail $ MKSTREAM");
+    session.receive(b"DUMP s\r\n");
+    memory.serve(session);
+    let dump = session.output().splitn(2, |&byte| byte == b'\n').last().unwrap();
+    let payload = String::from_iter(dump[..dump.len() - 2].iter().map(|byte| format!("\\x{byte:02x}")));
+    let commands = [
+        "XACK s mail 1",
+        "XINFO GROUPS s",
+        "XINFO CONSUMERS s mail",
+        &format!("RESTORE copy 0 \"{payload}\" REPLACE"),
+        "EVAL \"return redis.call('XACK', 's', 'mail', 1)\" 0",
+        "EVAL \"return redis.pcall('XACK', 's', 'mail', 1)\" 0",
+        "EVAL \"return redis.call('XINFO', 'GROUPS', 's')\" 0",
+    ];
+    for (token, command) in (1..).zip(commands) {
+        memory.doubts_level = true;
+        let mut ask = |level, commands: &str| ask(memory, &mut Session::new(1), level, commands);
+        let block = format!("MULTI; ONCE {token} SENT 0; INCR n; {command}; EXEC");
+        // The last is one pipeline, whose commands could share a transaction.
+        for unit in [command, &block, &format!("ASYNC 1; {block}"), &format!("GET n\r\n{command}")] {
+            let reply = ask(Level::FIRST, unit);
+            assert!(reply.contains("-REFUSED"), "{unit}: {reply}");
+        }
+        assert!(ask(Level::NEWEST, &block).starts_with(&format!("*3 +OK :{token} ")), "{command}");
+        assert!(ask(Level::FIRST, &block).starts_with("-REFUSED"), "{command}");
+        assert_eq!(ask(Level::FIRST, "EVAL \"return redis.call('INCR', 'm')\" 0"), format!(":{token} "));
+    }
+}
+
+#[test]
+fn a_block_does_not_run_at_the_level_that_it_was_queued_at() {
+    for (command, start) in
+        [("XINFO GROUPS s", "-REFUSED"), ("EVAL \"return redis.call('XACK', 's', 'mail', 1)\" 0", "*1 :0")]
+    {
+        let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+        ask(memory, session, Level::FIRST, &format!("MULTI; {command}"));
+        ask(memory, &mut Session::new(2), Level::NEWEST, "XGROUP CREATE s mail $ MKSTREAM");
+        let reply = ask(memory, session, Level::NEWEST, "EXEC");
+        assert!(reply.starts_with(start), "{reply}");
     }
 }

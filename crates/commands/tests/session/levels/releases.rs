@@ -30,7 +30,7 @@ fn block(commands: &str) -> String {
 }
 
 fn rows(file: &str) -> impl Iterator<Item = [&str; 3]> {
-    file.lines().map(|line| Vec::from_iter(line.split('\t')).try_into().unwrap())
+    file.lines().map(|line| Vec::from_iter(line.split('\t')).try_into().expect("a line has three fields"))
 }
 
 #[test]
@@ -42,7 +42,11 @@ fn the_saved_answers_of_all_releases_read_the_same_at_every_level() {
         for level in levels() {
             if !ask(memory, &mut Session::new(1), level, commands).contains("needs level") {
                 let again = ask(memory, &mut Session::new(1), level, &block(commands));
-                assert_eq!(again.trim_end().as_bytes().escape_ascii().to_string(), first, "{commands} at level {level}");
+                assert_eq!(
+                    again.trim_end().as_bytes().escape_ascii().to_string(),
+                    first,
+                    "{commands} at level {level}"
+                );
             }
         }
     }
@@ -51,7 +55,8 @@ fn the_saved_answers_of_all_releases_read_the_same_at_every_level() {
 #[test]
 fn every_command_has_a_saved_answer() {
     let list = ask(&mut Memory::default(), &mut Session::new(1), Level::NEWEST, "COMMAND LIST");
-    let is_saved = |name| rows(SAVED[0]).any(|[words, ..]| words.to_lowercase().split(' ').next() == Some(name));
+    let is_saved =
+        |name| rows(SAVED[0]).any(|[words, ..]| words.to_lowercase().split(' ').next() == Some(name));
     let names = list.split_whitespace().filter(|word| !word.contains(['*', '$', '|']));
     let missing = names.filter(|&name| !is_saved(name) && !NEVER_SAVED.split(' ').any(|it| it == name));
     assert_eq!(Vec::from_iter(missing), [""; 0]);
