@@ -261,8 +261,11 @@ impl Interpreter {
         let within_unit = self.tag.is_some() && self.block.is_some();
         let mut work = work.filter(|_| !within_unit)?;
         // An `ASYNC` unit starts at once, and any other in its turn.
-        if let (Work::Run(_, format), Some(_)) = (&mut work, self.tag) {
+        if let (Work::Run(plan, format), Some(_)) = (&mut work, self.tag) {
             format.read_time(|| node.unix_us());
+            if let Some(refusal) = plan.level_refusal(node) {
+                work = Work::Reply(encode_error(&refusal));
+            }
         }
         Some(Unit { work, tag: self.tag.take(), protocol: self.client.protocol })
     }
@@ -312,7 +315,11 @@ impl Interpreter {
 
     fn run(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Option<Work>, Error> {
         if command.since > node.level() && !node.knows_level() {
-            return Err(Error::Refused("this node has not heard the cluster's level yet; try again".into()));
+            self.block.as_mut().ok_or_else(Error::level_is_unknown)?.queue(command.name, args, |plan| {
+                plan.is_incomplete = true;
+                Ok(Shape::Ok)
+            });
+            return Ok(Some(Work::Reply(QUEUED)));
         }
         Error::unless_active(command.since, node.level())?;
         if let Some(block) = self.block.as_mut().filter(|_| is_queued(command.action)) {
@@ -514,7 +521,7 @@ fn is_queued(action: Action) -> bool {
 fn add_steps(plan: &mut Plan, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Shape, Error> {
     match command.action {
         Action::Data(planner) => {
-            plan.level = node.level();
+            (plan.doubts_level, plan.level) = (!node.knows_level(), node.level());
             planner(plan, args)
         }
         Action::Procedure(parse) => {

@@ -40,6 +40,8 @@ pub(super) struct Calls<'r, 'a> {
     pub has_counted: bool,
     /// The work that it may yet spend on counting subscribers.
     pub counting_bytes: isize,
+    /// A call would have gone otherwise at a higher level.
+    pub lacks_level: bool,
     /// The error that has stopped the script.
     pub fatal: Option<Error>,
 }
@@ -51,6 +53,7 @@ impl Host for Calls<'_, '_> {
         let mut out = Writer { bytes: reply, protocol };
         let result = self.dispatch(words, &mut out);
         self.count += 1;
+        self.lacks_level |= self.plan.omits_groups || matches!(result, Err(Error::LevelNotActive { .. }));
         if let [name, args @ ..] = words
             && is(name, "select")
         {
@@ -113,6 +116,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             has_read_time: false,
             has_counted: false,
             counting_bytes,
+            lacks_level: false,
             fatal: None,
         }
     }

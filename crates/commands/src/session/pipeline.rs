@@ -215,7 +215,10 @@ impl Pipeline {
                         self.guarding = std::mem::take(&mut self.watches);
                         error = self.guarding.guard(plan, node).err();
                     }
-                    match error.or_else(|| entry.delay.refusal().cloned()) {
+                    match error
+                        .or_else(|| plan.level_refusal(node))
+                        .or_else(|| entry.delay.refusal().cloned())
+                    {
                         Some(error) => {
                             self.answer_first(&Err(error), output);
                             continue;

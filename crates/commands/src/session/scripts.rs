@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::script::Eval;
-use skein_data::{Answer, Map, Transaction, Warm};
+use skein_data::{Answer, Level, Map, Op, Transaction, Warm};
 
 use super::pace::Pace;
 use super::{Request, RequestId};
@@ -98,8 +98,16 @@ pub(super) enum Need {
 }
 
 impl Scripts {
-    pub fn start(&mut self, id: RequestId, program: Transaction, node: &dyn NodeInfo) {
-        let execution = Execution::new(program, node);
+    pub fn start(&mut self, id: RequestId, mut program: Transaction, node: &dyn NodeInfo) {
+        // It may have risen since the scripts were queued.
+        let (is_known, level) = (node.knows_level(), node.level());
+        for step in &mut program.steps {
+            if let Op::Eval(eval) = &mut step.op {
+                eval.level = level;
+            }
+        }
+        let mut execution = Execution::new(program, node);
+        execution.doubts_level = !is_known && level < Level::GROUPS;
         self.paces.insert(id, Pace::new(execution.began_monotonic_us()));
         self.ready.push_back((id, execution, None));
     }
@@ -177,6 +185,7 @@ impl Scripts {
                     return Some((id, Need::Request(Request::Run(attempt))));
                 }
                 Next::Answer(answer) => Need::Reply(Ok(answer)),
+                Next::GiveUp if execution.doubts_level => Need::Reply(Err(Error::level_is_unknown())),
                 Next::GiveUp => {
                     Need::Reply(Err(Error::Refused("the keys that it reads keep changing".into())))
                 }

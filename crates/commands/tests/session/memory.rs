@@ -26,6 +26,7 @@ pub struct Memory {
     pub moved: Option<SlotMap>,
     /// Its active level, unless that is the newest.
     pub level: Option<skein_data::Level>,
+    pub doubts_level: bool,
     pub transactions: u64,
     pub steps: usize,
     pub scripts: ScriptCache,
@@ -159,6 +160,10 @@ impl NodeInfo for Memory {
 
     fn level(&self) -> skein_data::Level {
         self.level.unwrap_or(skein_data::Level::NEWEST)
+    }
+
+    fn knows_level(&self) -> bool {
+        !self.doubts_level
     }
 
     fn http_address(&self) -> String {

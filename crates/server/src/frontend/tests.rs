@@ -135,6 +135,23 @@ fn a_node_that_stops_or_is_replaced_does_not_reset_a_connection_that_it_has_just
 }
 
 #[test]
+fn a_slow_reader_gets_the_replies_that_a_stopped_node_has_left_with_its_kernel() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let mut frontend = node.clients(&poll);
+    let mut stream = connect(&node, &mut frontend, "GETDEL k\r\n");
+    let write = take_up(&mut frontend, 1)[0];
+    frontend.close(Closing::WhenAnswered);
+    stream.write_all(b"GETDEL unread\r\n").unwrap();
+    // This is more than the client's kernel takes before it reads, and less than the node's does.
+    let value = skein_data::Output::String(vec![b'v'; 300_000].into());
+    frontend.reply(write, Ok(skein_data::Answer::Committed(vec![(0, value)])), SECOND_US);
+    (1..10).for_each(|second| _ = take_up(&mut frontend, second * SECOND_US));
+    assert_eq!(node.frontends.connections(), 0);
+    assert_eq!(stream.read_to_end(&mut Vec::new()).unwrap(), 300_011);
+}
+
+#[test]
 fn replies_that_have_been_sent_count_for_as_long_as_their_buffer_is_kept() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
     let node = node(folder.path());
