@@ -32,3 +32,13 @@ Its random proxies no longer announce themselves. The older cases now run as bul
 ## Cost
 
 A pipeline's writes without a token are refused once they have waited 2 s, unless it has that name. Reads, tokens and clients that keep less than 2 s of work in flight are not affected. `skein import` uses tokens.
+
+These are single runs of one pipeline of `SET`s of 100 bytes, with a debug build of 3 × 3 nodes on a shared machine.
+
+| `SET`s | Named | Refused | Time |
+| --- | --- | --- | --- |
+| 100,000 | No | 0 | 0.4 s |
+| 300,000 | No | 0 | 1.0 s |
+| 1,000,000 | No | 441,269 | 8.0 s |
+| 1,000,000 | Yes | 0 | 2.9 s |
+| 3,000,000 | Yes | 0 | 8.3 s |
