@@ -35,7 +35,7 @@ use crate::folder::OwnFolder;
 use crate::identity::{self, IDENTITY, Identity, START_AFRESH, refused};
 use crate::label::{Label, Owner};
 use crate::quarantine::{LOG, STORE};
-use crate::{Log, Quarantine, Reader, Writer, files, reserve, store};
+use crate::{Log, Quarantine, Reader, Writer, files, reserve, store, strays};
 
 /// The name of the note that has the origin under which the node last took part. It is kept apart from the log, which may be
 /// what is damaged.
@@ -137,6 +137,7 @@ impl DataDir {
         self.swap_if_asked()?;
         // First, so that another node's store is not deleted along with a damaged log.
         store::check_owner(&self.path.join(STORE), &self.owner)?;
+        self.quarantine().admit_strays(&strays::find(&self.path)?)?;
         self.discard_if_asked()?;
         let (log, stored) = Log::open(&self.path.join(LOG), &self.owner)?;
         let (reader, writer, checkpoint) =

@@ -82,7 +82,15 @@ impl Label {
     }
 
     pub fn check_copy(&self, path: &Path, own: &Self) -> Result<(), Error> {
-        if (&self.owner, self.copy) == (&own.owner, own.copy) { Ok(()) } else { Err(self.foreign(path, own)) }
+        if self.is_same_copy(own) { Ok(()) } else { Err(self.foreign(path, own)) }
+    }
+
+    pub fn is_same_copy(&self, other: &Self) -> bool {
+        (&self.owner, self.copy) == (&other.owner, other.copy)
+    }
+
+    pub fn with_origin(&self, origin: Option<Origin>) -> Self {
+        Self { origin, ..self.clone() }
     }
 
     /// Fails unless a store with this label, at `checkpoint`, goes with the log that has the label `own`.

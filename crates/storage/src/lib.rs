@@ -38,6 +38,7 @@ mod log;
 mod quarantine;
 mod reserve;
 mod store;
+mod strays;
 
 pub use change_log::{ChangeLog, Gap};
 pub use data_dir::{DataDir, Loaded, ORIGIN_NOTE};

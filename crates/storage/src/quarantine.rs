@@ -118,6 +118,24 @@ impl Quarantine {
         if files::exists(&trash)? { files::remove_tree(&trash) } else { Ok(()) }
     }
 
+    fn next_copy(&self) -> Result<PathBuf, Error> {
+        Ok(self.folder.join(self.copies()?.last().map_or(1, |last| last.number + 1).to_string()))
+    }
+
+    /// Moves [strays](crate::strays) into a folder of their own, which only an operator may delete.
+    pub(crate) fn admit_strays(&self, strays: &[PathBuf]) -> Result<(), Error> {
+        if strays.is_empty() {
+            return Ok(());
+        }
+        let copy = self.next_copy()?.with_extension(FOREIGN);
+        fs::create_dir_all(&copy).at(&copy)?;
+        copy.ancestors().skip(1).take(2).try_for_each(files::sync_folder)?;
+        tracing::warn!(copy = %copy.display(), files = strays.len(), "moves files that are not its own to quarantine");
+        strays
+            .iter()
+            .try_for_each(|stray| files::rename(stray, &copy.join(stray.file_name().unwrap_or_default())))
+    }
+
     /// Moves whichever of `parts` exist in `from` into a new copy. After a failure or a crash, the same call finishes the job.
     pub(crate) fn admit(&self, from: &Path, parts: &[&str], is_foreign: bool) -> Result<(), Error> {
         let partial = self.folder.join(PARTIAL);
@@ -130,9 +148,7 @@ impl Quarantine {
             }
         }
         if files::exists(&partial)? {
-            let number = self.copies()?.last().map_or(1, |last| last.number + 1);
-            let path =
-                self.folder.join(number.to_string()).with_extension(if is_foreign { FOREIGN } else { "" });
+            let path = self.next_copy()?.with_extension(if is_foreign { FOREIGN } else { "" });
             files::rename(&partial, &path)?;
             tracing::warn!(copy = %path.display(), "moved its log and its store to quarantine");
         }

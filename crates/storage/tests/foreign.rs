@@ -171,3 +171,21 @@ fn a_note_of_another_node_is_ignored() {
     node.take("successors.note", &other);
     assert_eq!([&node, &other].map(|node| node.dir.note("successors").is_some()), [false, true]);
 }
+
+#[test]
+fn a_file_that_is_not_listed_is_kept_unless_a_crash_may_have_left_it() {
+    for who in STRANGERS.into_iter().chain([SIBLING]) {
+        let (node, other) = (Node::new(OWN), Node::new(who));
+        for (from, name) in [(&other, "00009000"), (&node, "00009001")] {
+            copy(&from.path("log/00000000.segment"), &node.path(&format!("log/{name}.segment")));
+        }
+        for (table, name) in [(other.path("table"), "00009000"), (node.path("table"), "00009001")] {
+            copy(&table, &node.path(&format!("store/{name}.table")));
+        }
+        assert_eq!(node.load().unwrap().checkpoint.position, position(1, 1));
+        node.dir.quarantine().release(&Default::default()).unwrap();
+        let kept = ["00009000.segment", "00009000.table", "00009001.segment", "00009001.table"]
+            .map(|name| node.path("quarantine/1.foreign").join(name).exists());
+        assert_eq!(kept, [true, who != SIBLING, false, false], "{who:?}");
+    }
+}

@@ -107,6 +107,18 @@ fn a_store_is_not_written_to() {
 }
 
 #[test]
+fn single_files_are_not_written_over() {
+    let folder = TempDir::new().unwrap();
+    let mut node = Node::start(folder.path());
+    let names = (1..200).flat_map(|at| [format!("log/{at:08}.segment"), format!("store/{at:08}.table")]);
+    let paths = Vec::from_iter(names.map(|name| folder.path().join(name)));
+    paths.iter().for_each(|path| fs::write(path, "rows").unwrap());
+    node.fill_log().and_then(|()| node.save_table(1)).unwrap();
+    drop(node);
+    paths.iter().for_each(|path| assert!(fs::read(path).unwrap() == b"rows", "{path:?} has changed"));
+}
+
+#[test]
 fn neither_is_marked_for_quarantine_or_deletion() {
     check("log", move_folder, |node| node.dir.mark_damaged());
     check("store", move_folder, |node| node.dir.mark_obsolete());

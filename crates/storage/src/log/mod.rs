@@ -29,8 +29,8 @@ use skein_format::{Block, Epoch, HardState, Origin, Position, Save, Stored};
 use skein_seal::{NO_STAMP, Seal, Stamp};
 
 use self::frame::{Body, Header, Room};
-pub(crate) use self::pool::label_in;
 use self::pool::{Demand, Pool};
+pub(crate) use self::pool::{label_in, unlisted_in};
 pub(crate) use self::recover::{last_committed, last_origin};
 use self::segment::Segment;
 use crate::folder::OwnFolder;

@@ -49,6 +49,14 @@ pub(crate) fn label_in(folder: &Path) -> Option<Label> {
     files::read_sealed(&folder.join(LIST)).ok().map(|list: List| list.label)
 }
 
+/// The segments in `folder` that have a label and are not on its list, unless that is damaged.
+pub(crate) fn unlisted_in(folder: &Path) -> Result<Vec<(PathBuf, Label)>, Error> {
+    let Ok(List { sizes, .. }) = files::read_sealed(&folder.join(LIST)) else { return Ok(Vec::new()) };
+    let unlisted = files::numbers(folder)?.into_iter().filter(|number| !sizes.contains_key(number));
+    let with_label = |path: PathBuf| Segment::read_file(&path).ok()?.0.map(|(label, _)| (path, label));
+    Ok(unlisted.map(|number| Segment::path(folder, number)).filter_map(with_label).collect())
+}
+
 /// Replaces a segment by a copy if it has a second link. That is somebody's backup, and segments are overwritten in place.
 fn unshare(folder: &OwnFolder, number: u64) -> Result<(), Error> {
     let path = Segment::path(folder.path(), number);
@@ -251,6 +259,7 @@ impl Pool {
         (self.spares.len(), self.job.is_some())
     }
 
+    /// Starts to make a spare. If a file has been moved in under its name, that fails, and the next attempt takes another.
     fn grow(&mut self) {
         let (number, bytes, mut list) = (self.next_number, self.next_bytes(), self.list_to_save());
         self.next_number += 1;

@@ -45,7 +45,7 @@ impl Segment {
     /// Makes an empty segment.
     pub fn create(folder: &Path, number: u64, label: &Label) -> Result<Self, Error> {
         let path = Self::path(folder, number);
-        File::create(&path).at(&path)?;
+        File::create_new(&path).at(&path)?;
         let segment = Self::open_file(path, number, 0)?;
         segment.file.sync_all().at(&segment.path)?;
         let (header, mut page) = (files::seal_with_length(&(label, number)), Pages::default());

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::ops::RangeBounds;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use super::burst::Burst;
 use super::encoding::{self, SPACES, SortPrefix, TOMBSTONE};
 use super::filter::{Group, Member};
 use super::run::Run;
-use super::table::{FileManager, LookupError, ReadMode, Table, TableMetadata};
+use super::table::{FileManager, LookupError, ReadMode, Table, TableMetadata, label_of};
 use crate::folder::OwnFolder;
 use crate::label::{Label, Owner};
 use crate::{Error, files};
@@ -77,8 +77,23 @@ struct SavedRun {
 
 impl SavedManifest {
     pub fn table_bytes(&self) -> u64 {
-        self.runs.iter().flatten().flat_map(|run| &run.tables).map(|(_, metadata)| metadata.bytes).sum()
+        self.tables().map(|(_, metadata)| metadata.bytes).sum()
     }
+
+    fn tables(&self) -> impl Iterator<Item = &(u64, TableMetadata)> {
+        self.runs.iter().flatten().flat_map(|run| &run.tables)
+    }
+}
+
+/// The tables in `folder` that have a label and are not in its manifest, unless that is damaged.
+pub(crate) fn unlisted_in(folder: &Path) -> Result<Vec<(PathBuf, Label)>, Error> {
+    let Ok(saved_manifest) = files::read_sealed::<SavedManifest>(&folder.join(FILE)) else {
+        return Ok(Vec::new());
+    };
+    let listed: HashSet<_> = saved_manifest.tables().map(|&(number, _)| number).collect();
+    let unlisted = files::numbers(folder)?.into_iter().filter(|number| !listed.contains(number));
+    let paths = unlisted.map(|number| files::numbered(folder, number, "table"));
+    Ok(paths.filter_map(|path| label_of(&path).map(|label| (path, label))).collect())
 }
 
 /// The label of the store in `folder`, unless that is damaged.

@@ -56,7 +56,7 @@ use skein_env::time::Instant;
 use skein_format::{Checkpoint, Stored};
 
 use self::manifest::Manifest;
-pub(crate) use self::manifest::{check_owner, label_in, position_in};
+pub(crate) use self::manifest::{check_owner, label_in, position_in, unlisted_in};
 use self::memtable::Memtable;
 pub use self::pinned::Pinned;
 pub use self::range_scan::KeySnapshot;

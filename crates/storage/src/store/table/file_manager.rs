@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use skein_env::mpsc;
 use skein_env::sync::ProcessCounter;
 use skein_env::thread::{self, JoinHandle};
+use skein_env::{fs, mpsc};
 
 use super::spares::{ObsoleteFile, Spares};
 use crate::error::{At, Error};
@@ -86,9 +86,13 @@ impl FileManager {
         self.own_folder.path()
     }
 
-    /// A name for a file that is about to be written.
+    /// A name for a file that is about to be written. It passes over those of files that have been moved in.
     pub fn new_file(self: &Arc<Self>) -> TableFile {
-        self.file(fresh_number(), false)
+        let mut number = fresh_number();
+        while fs::symlink_metadata(self.spares.path(number)).is_ok() {
+            number = fresh_number();
+        }
+        self.file(number, false)
     }
 
     /// A file for a table of about this size: a recycled one if possible, which still has its old contents.

@@ -4,6 +4,7 @@
 //! sector holds a part of both.
 
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use skein_env::fs::File;
@@ -81,6 +82,12 @@ pub(super) fn read_ends(
         Some((label, salt)) if salt != metadata.salt && label != own => label.foreign(&file.path, own),
         _ => Error::corrupt(&file.path, defect),
     })
+}
+
+/// The label of the table at `path`, if it has been written to its end.
+pub(in crate::store) fn label_of(path: &Path) -> Option<Label> {
+    let handle = File::open(path).ok()?;
+    read_label(&handle, handle.metadata().ok()?.len()).map(|(label, _)| label)
 }
 
 /// The label and the salt that a file ends with.

@@ -33,6 +33,7 @@ pub(super) use self::cursor::Cursor;
 use self::damage::Health;
 pub(super) use self::damage::{Diagnosis, Hole, Patch};
 pub(super) use self::file_manager::{FileManager, TableFile, fresh_number};
+pub(super) use self::footer::label_of;
 use self::hash_index::{BUCKET_BYTES, Bucket};
 pub use self::scan::Direction;
 pub(super) use self::scan::OwnedRow;
