@@ -60,15 +60,34 @@ impl ShardWatch {
 
     /// Fails with the reason unless the shard serves, and would go on without replica `id`.
     pub fn can_spare(&self, id: &str) -> Result<(), String> {
-        let others = self.replicas.iter().filter(|(other, _)| other != id);
-        let verdicts = Vec::from_iter(others.map(|(other, _)| self.can_count_on(other)));
-        if verdicts.iter().flatten().count() > self.replicas.len() / 2 {
-            return Ok(());
+        let others = self.replicas.iter().map(|(other, _)| other.as_str()).filter(|&other| other != id);
+        let verdicts = Vec::from_iter(others.map(|other| self.can_count_on(other).map(|()| other)));
+        let remaining = Vec::from_iter(verdicts.iter().flatten().copied());
+        if remaining.len() > self.replicas.len() / 2 {
+            return self.can_elect_among(&remaining);
         }
         Err(verdicts
             .into_iter()
             .find_map(Result::err)
             .unwrap_or_else(|| "the shard has no other replica".into()))
+    }
+
+    /// Fails unless one of these is in touch with enough of the others to lead. Followers normally send each other nothing.
+    fn can_elect_among(&self, remaining: &[&str]) -> Result<(), String> {
+        let misses =
+            |from, to: &str| self.status(from).is_some_and(|it| it.unreached.iter().any(|id| id == to));
+        let mut why = String::new();
+        for &one in remaining {
+            let apart = Vec::from_iter(
+                remaining.iter().copied().filter(|other| misses(one, other) || misses(other, one)),
+            );
+            if remaining.len() - apart.len() > self.replicas.len() / 2 {
+                return Ok(());
+            }
+            why =
+                format!("{one} has no link with {}, so no other leader could be elected", apart.join(" or "));
+        }
+        Err(why)
     }
 }
 
@@ -104,6 +123,17 @@ mod tests {
         {
             let mut replicas = shard(ids, 7);
             replicas.iter_mut().rev().take(silent).for_each(|replica| replica.1 = None);
+            assert_eq!(spared(&replicas), expected);
+        }
+    }
+
+    #[test]
+    fn one_of_those_that_remain_must_reach_a_majority() {
+        // The last replica does not reach these.
+        for (ids, unreached, expected) in [("abc", "b", "bc"), ("abcde", "bcd", "abcde")] {
+            let mut replicas = shard(ids, 7);
+            let last = replicas.last_mut().and_then(|it| it.1.as_mut()).unwrap();
+            last.unreached = unreached.chars().map(String::from).collect();
             assert_eq!(spared(&replicas), expected);
         }
     }

@@ -109,6 +109,12 @@ pub struct NodeStatus {
     pub restore: skein_data::RestoreStage,
     /// Which server of its shard is being replaced.
     pub succession: skein_data::Succession,
+    /// The successors in its shard that it has seen replaced in turn within the last hour.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub former_successors: Vec<skein_config::NodeConfig>,
+    /// The peers that it has just failed to connect to. It tries only if it is asked to.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unreached: Vec<String>,
     /// The slots whose rows its shard has yet to delete.
     pub leftovers: Vec<Leftovers>,
     /// Its work in the last half second.

@@ -271,6 +271,19 @@ fn an_outdated_folder_cannot_cancel_a_learner_that_has_taken_over() {
 }
 
 #[test]
+fn a_folder_that_has_missed_a_replacement_in_another_shard_is_refused() {
+    let mut cluster = Cluster::start(2);
+    let outdated = cluster.copy_config("outdated");
+    succeeds(&mut skein(cluster.local.dir(), "replace s0b"));
+    cluster.reopen();
+    let successor = cluster.ids()[1];
+    eventually("shard 1 to hear of it", || {
+        ["s1a", "s1c"].iter().all(|id| cluster.get(id, "/config").1.contains(successor))
+    });
+    fails_saying(&mut skein(&outdated, "replace s1b --host 127.0.0.9"), "s0b has already been replaced");
+}
+
+#[test]
 fn an_outdated_folder_is_noticed_although_no_client_port_answers() {
     let mut cluster = Cluster::start(1);
     let learner = cluster.add_learner("s0b");

@@ -48,7 +48,11 @@ async fn check(node: &Arc<Observer>) -> Result<(), String> {
     loop {
         let asking = (0..).zip(&mut links).map(|(replica, link)| async move {
             let peer = NodeId { replica, ..me };
-            let status = timeout(PATIENCE, overview::ask(node, peer, link)).await;
+            let status = timeout(
+                PATIENCE + Observer::LINK_TIMEOUT,
+                overview::ask_for(overview::Question::WithLinks, node, peer, link),
+            )
+            .await;
             (node.membership.config_of(peer).id, status.ok().and_then(Result::ok))
         });
         watch.see(join_all(Vec::from_iter(asking)).await, clock::monotonic_us());

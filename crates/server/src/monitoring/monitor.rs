@@ -41,13 +41,20 @@ struct Monitor {
     node: Arc<Observer>,
     files: FileWatch,
     warnings: WarningTracker,
+    successors: succession::Successors,
     /// The counts at the last round, and its time.
     last: (ClientTraffic, u64, u64),
 }
 
 pub(crate) async fn run(node: Arc<Observer>, files: FileWatch) {
     let last = (ClientTraffic::default(), 0, clock::monotonic_us());
-    let mut monitor = Monitor { node: node.clone(), files, warnings: WarningTracker::default(), last };
+    let mut monitor = Monitor {
+        node: node.clone(),
+        files,
+        warnings: WarningTracker::default(),
+        successors: Default::default(),
+        last,
+    };
     let (mut inspection, mut closing) = (Inspection::default(), None::<tokio::task::JoinHandle<()>>);
     loop {
         let mut answer = stuck::inspect(&node, STUCK_US + 12 * node.stats.round_trip_us());
@@ -80,6 +87,7 @@ impl Monitor {
         let mut report = MonitorReport {
             followers: inspection.followers.iter().map(follower).collect(),
             recent: self.recent(),
+            former_successors: self.successors.former(&self.node),
             has_leader: inspection.has_leader,
             stalled,
             stays_stalled: false,

@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use parking_lot::Mutex;
 use skein_config::Origin;
 use skein_data::SlotMap;
 use skein_disk::DiskState;
 use skein_monitoring::warnings::Warning;
-use skein_protocol::{Mark, Stall, Waiting};
+use skein_protocol::{Mark, NodeId, Stall, Waiting};
 use skein_storage::Quarantined;
 use skein_trust::Keys;
+use tokio::time::timeout;
 
 use crate::frontend::Frontends;
 use crate::membership::Membership;
-use crate::net::connector::Connector;
+use crate::net::connector::{Connector, Purpose};
 use crate::replica_handle::Mail;
 use crate::shutdown::Shutdown;
 use crate::stats::Stats;
@@ -42,6 +45,7 @@ pub(crate) struct Observer {
 pub(crate) struct MonitorReport {
     pub recent: Recent,
     pub followers: Vec<Follower>,
+    pub former_successors: Vec<skein_config::NodeConfig>,
     pub has_leader: bool,
     /// The event loop has not answered for a whole round. The fields that come from it are then stale.
     pub stalled: bool,
@@ -57,6 +61,23 @@ pub(crate) struct MonitorReport {
 }
 
 impl Observer {
+    /// A peer that takes longer over a handshake counts as unreached.
+    pub const LINK_TIMEOUT: Duration = Duration::from_millis(400);
+
+    /// The node's current status, and then which peers it cannot connect to.
+    pub async fn status_with_links(&self) -> NodeStatus {
+        let (status, me) = (self.status(), self.membership.me);
+        let replicas = (0..self.membership.config.replicas() as u8).map(|replica| NodeId { replica, ..me });
+        let tries = replicas.filter(|&peer| peer != me).map(|peer| async move {
+            let opened = timeout(Self::LINK_TIMEOUT, self.connector.open(peer, Purpose::Ping)).await;
+            (!matches!(opened, Ok(Ok(_)))).then(|| self.membership.config_of(peer).id)
+        });
+        NodeStatus {
+            unreached: join_all(Vec::from_iter(tries)).await.into_iter().flatten().collect(),
+            ..status
+        }
+    }
+
     /// The node's current status.
     pub fn status(&self) -> NodeStatus {
         let report = self.report.lock().clone();
@@ -69,6 +90,7 @@ impl Observer {
             recent: report.recent,
             slowest: self.stats.traces.lock().slowest(crate::clock::unix_us() / 1_000).cloned(),
             followers: report.followers,
+            former_successors: report.former_successors,
             warnings: report.warnings,
             cluster: self.membership.config.cluster,
             id: self.membership.own().id.clone(),

@@ -89,21 +89,44 @@ async fn follow(node: Arc<Observer>, overview: Arc<Overview>, other: NodeId) {
     }
 }
 
-/// The connection is kept only if the node that should be at its end has answered.
+/// What a status is asked for, as one byte.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Question {
+    Plain,
+    /// See [`Observer::status_with_links`]. Earlier releases answer it like the other.
+    WithLinks,
+}
+
+impl Question {
+    async fn put_to(self, node: &Observer) -> NodeStatus {
+        if self == Self::WithLinks { node.status_with_links().await } else { node.status() }
+    }
+}
+
 pub(crate) async fn ask(
     node: &Arc<Observer>,
     other: NodeId,
     kept: &mut Option<Stream>,
 ) -> io::Result<NodeStatus> {
+    ask_for(Question::Plain, node, other, kept).await
+}
+
+/// The connection is kept only if the node that should be at its end has answered.
+pub(crate) async fn ask_for(
+    question: Question,
+    node: &Arc<Observer>,
+    other: NodeId,
+    kept: &mut Option<Stream>,
+) -> io::Result<NodeStatus> {
     if other == node.membership.me {
-        return Ok(node.status());
+        return Ok(question.put_to(node).await);
     }
     let mut stream = match kept.take() {
         Some(stream) => stream,
         None => node.connector.open(other, Purpose::Status).await?,
     };
     node.connector.pass(other, &stream)?;
-    length_prefix::send(&mut stream, &[0]).await?;
+    length_prefix::send(&mut stream, &[question as u8]).await?;
     let status: NodeStatus = serde_json::from_slice(&length_prefix::read_frame(&mut stream).await?)?;
     if status.id != node.membership.config_of(other).id {
         return Err(io::Error::other("it has been replaced"));
@@ -115,9 +138,10 @@ pub(crate) async fn ask(
 /// The polled node's side: answers each byte with this node's status.
 pub(crate) async fn answer(node: Arc<Observer>, pass: Pass, mut stream: Stream) -> io::Result<()> {
     loop {
-        timeout(2 * LINGER, stream.read_u8()).await??;
+        let byte = timeout(2 * LINGER, stream.read_u8()).await??;
+        let question = if byte == Question::WithLinks as u8 { Question::WithLinks } else { Question::Plain };
         pass.check()?;
-        let frame = length_prefix::frame(&serde_json::to_vec(&node.status())?);
+        let frame = length_prefix::frame(&serde_json::to_vec(&question.put_to(&node).await)?);
         timeout(2 * LINGER, length_prefix::send(&mut stream, &frame)).await??;
     }
 }

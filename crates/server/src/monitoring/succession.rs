@@ -1,12 +1,13 @@
 //! A leader watches its shard's open [claim](Succession), and closes it once the successor has recovered.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use skein_config::NodeConfig;
 use skein_data::{Control, Succession};
 use skein_monitoring::NodeStatus;
-use skein_protocol::{NodeId, Role};
+use skein_protocol::{Generation, NodeId, Role};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -15,6 +16,25 @@ use super::overview;
 use crate::replica_handle::Mail;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The span of a healer's `--per-hour`.
+const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
+
+/// The successors that this node's shard has lately had or claimed, and when each was last seen.
+#[derive(Default)]
+pub(super) struct Successors(BTreeMap<Generation, (NodeConfig, Instant)>);
+
+impl Successors {
+    /// Notes the present ones, and returns the others, which no config lists any longer.
+    pub fn former(&mut self, node: &Observer) -> Vec<NodeConfig> {
+        let (shard, config, now) = (node.membership.me.shard, node.membership.current(), Instant::now());
+        let claimed = current(node).claim.and_then(|claim| Some(NodeConfig::of_claim(shard, &claim).ok()?.1));
+        let present = config.shards[usize::from(shard)].nodes.iter().chain(&claimed);
+        self.0.extend(present.filter(|it| it.generation > 0).map(|it| (it.generation, (it.clone(), now))));
+        self.0.retain(|_, (_, seen)| now - *seen < REMEMBERED_FOR);
+        self.0.values().filter(|(_, seen)| *seen < now).map(|(server, _)| server.clone()).collect()
+    }
+}
 
 /// As far as this node has applied the log.
 pub(crate) fn current(node: &Observer) -> Succession {

@@ -3,12 +3,14 @@
 //! A replacement cannot be undone, and its shard can spare no other disk until the copy has ended. Many servers that fall silent together
 //! have more likely lost their network or power than their data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{bail, ensure};
 use skein_cluster::{ClusterStatus, Config, Zone, made_at};
+
+use super::view::View;
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -24,7 +26,13 @@ pub struct Limits {
 
 impl Limits {
     /// The counts come from the cluster, so that neither a restart nor a second healer resets them.
-    pub fn check(&self, status: &ClusterStatus, planned: &Config, open_claims: usize) -> anyhow::Result<()> {
+    pub fn check(
+        &self,
+        view: &View,
+        status: &ClusterStatus,
+        planned: &Config,
+        open_claims: usize,
+    ) -> anyhow::Result<()> {
         let nodes = status.nodes().map(|node| {
             let machine = if planned.one_machine { &node.id } else { &node.client.host };
             (node.zone.as_ref(), &**machine, node.role.is_some())
@@ -40,8 +48,12 @@ impl Limits {
         }
         ensure!(open_claims < self.at_once.get(), "other successors must catch up first (--at-once)");
         let is_recent = |time| (SystemTime::now() - HOUR..SystemTime::now() + HOUR).contains(&time);
-        let recent = planned.nodes().filter(|(_, node)| is_recent(made_at(node))).count();
-        ensure!(recent < self.per_hour.get(), "no more servers may be replaced in this hour (--per-hour)");
+        let servers = planned.nodes().map(|(_, node)| node).chain(view.former_successors.values());
+        let recent = BTreeSet::from_iter(servers.filter(|it| is_recent(made_at(it))).map(|it| &it.id));
+        ensure!(
+            recent.len() < self.per_hour.get(),
+            "no more servers may be replaced in this hour (--per-hour)"
+        );
         Ok(())
     }
 }

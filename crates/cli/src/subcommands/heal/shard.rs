@@ -49,7 +49,7 @@ impl Round<'_> {
         }
         let place = NodeId { shard: shard.id, replica };
         let mut begin = || {
-            self.limits.check(self.status, &self.planned, self.open_claims)?;
+            self.limits.check(self.view, self.status, &self.planned, self.open_claims)?;
             self.check_others(shard, place)?;
             self.replace(place, self.after, notes)
         };
@@ -82,7 +82,7 @@ impl Round<'_> {
             let silent_for = if is_ours && !has_started { Duration::ZERO } else { self.after };
             let replaced = self
                 .limits
-                .check(self.status, &self.planned, 0)
+                .check(self.view, self.status, &self.planned, 0)
                 .and_then(|()| self.replace(place, silent_for, notes));
             if replaced.is_ok()
                 || has_lost_spare

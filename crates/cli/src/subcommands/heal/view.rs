@@ -5,20 +5,26 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use skein_cluster::{CONFIG_FILE, ClusterStatus, Config, RemoteCluster, record_successors};
+use skein_cluster::{CONFIG_FILE, ClusterStatus, Config, NodeConfig, RemoteCluster, record_successors};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct View {
     /// Its config has the servers that the nodes know of. A folder may also have successors that have never started.
     pub cluster: RemoteCluster,
+    /// All that the nodes have reported, by their ids. A node forgets them when it restarts.
+    pub former_successors: HashMap<String, NodeConfig>,
     missed_since: HashMap<String, Instant>,
 }
 
 impl View {
     pub fn new(cluster: RemoteCluster) -> Self {
         let config = Config { learners: Vec::new(), ..cluster.config };
-        Self { cluster: RemoteCluster { config, ..cluster }, missed_since: HashMap::new() }
+        Self {
+            cluster: RemoteCluster { config, ..cluster },
+            former_successors: HashMap::new(),
+            missed_since: HashMap::new(),
+        }
     }
 
     pub fn refresh(&mut self) -> anyhow::Result<ClusterStatus> {
@@ -26,6 +32,8 @@ impl View {
         if self.follow_replacements(&status) {
             status = self.cluster.refresh(TIMEOUT)?;
         }
+        let former = status.nodes().flat_map(|node| &node.status).flat_map(|it| &it.former_successors);
+        self.former_successors.extend(former.map(|server| (server.id.clone(), server.clone())));
         let answers = |id: &String| status.nodes().any(|node| node.id == *id && node.role.is_some());
         let down = status.nodes().filter(|node| node.role.is_none()).map(|node| node.id.clone());
         let claimed =

@@ -13,13 +13,22 @@ pub fn learner_state(server: &NodeReport) -> Option<LearnerState> {
     server.status.as_ref()?.learner
 }
 
-/// The config as another running node has it: a peer of `place` if one answers, and otherwise a node of any shard.
-fn running_config(cluster: &RemoteCluster, status: &ClusterStatus, place: NodeId) -> Option<Config> {
-    let mut nodes: Vec<_> =
-        cluster.config.nodes().filter(|&(at, _)| at != place && status.node(at).role.is_some()).collect();
+/// The config as another running node has it: a peer of `place` if one answers, and otherwise a node of any shard. `None` if none is up.
+pub fn running_config(
+    cluster: &RemoteCluster,
+    status: &ClusterStatus,
+    place: NodeId,
+) -> anyhow::Result<Option<Config>> {
+    let answers = |at: NodeId| status.shards.get(at.shard.into()).is_some() && status.node(at).role.is_some();
+    let mut nodes: Vec<_> = cluster.config.nodes().filter(|&(at, _)| at != place && answers(at)).collect();
     nodes.sort_by_key(|(at, _)| at.shard != place.shard);
-    let told = nodes.into_iter().find_map(|(_, node)| cluster.config_of(node, TIMEOUT).ok())?;
-    Some(told).filter(|told| told.cluster == cluster.config.cluster)
+    let mut told = nodes.iter().filter_map(|(_, node)| cluster.config_of(node, TIMEOUT).ok());
+    let told = told.find(|told| told.cluster == cluster.config.cluster);
+    ensure!(
+        told.is_some() || nodes.is_empty(),
+        "no node has told which servers the cluster has; run the command again"
+    );
+    Ok(told)
 }
 
 /// Fails if learner `id` of the node at `place` has been promoted from another copy of the folder.
@@ -33,7 +42,7 @@ pub fn check_not_promoted(
     let says_so = learners
         .any(|it| it.id == id && (it.is_active() || learner_state(it) == Some(LearnerState::Promoted)));
     ensure!(
-        !says_so && running_config(cluster, status, place).is_none_or(|told| told.node(place).id != id),
+        !says_so && running_config(cluster, status, place)?.is_none_or(|told| told.node(place).id != id),
         "{id} has been promoted from another copy of this folder, which cannot be cancelled; get the folder from whoever did that"
     );
     Ok(())
@@ -98,11 +107,17 @@ pub fn check_zone(config: &Config, place: NodeId, zone: Option<&Zone>) -> anyhow
     Ok(())
 }
 
-/// Fails if the folder is out of date: somebody may have replaced a node of this shard from another copy of it.
+/// Fails if the folder is out of date: somebody may have replaced a node or added a shard from another copy of it.
 pub fn check_folder(cluster: &RemoteCluster, status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> {
-    let Some(told) = running_config(cluster, status, place) else { return Ok(()) };
-    for (at, listed) in cluster.config.nodes().filter(|(at, _)| at.shard == place.shard) {
-        let NodeConfig { id, client, generation, .. } = told.node(at);
+    let Some(told) = running_config(cluster, status, place)? else { return Ok(()) };
+    for (at, NodeConfig { id, client, generation, .. }) in told.nodes() {
+        let Some(shard) = cluster.config.shards.get(usize::from(at.shard)) else {
+            bail!(
+                "shard {} has been added, which this folder does not know; get the folder from whoever did that",
+                at.shard
+            )
+        };
+        let Some(listed) = shard.nodes.get(usize::from(at.replica)) else { continue };
         ensure!(
             *generation <= listed.generation,
             "{} has already been replaced by {id} at {client}, which this folder does not know; \

@@ -159,6 +159,21 @@ fn a_healer_waits_out_an_outage_and_keeps_to_its_rate() {
 }
 
 #[test]
+fn successors_that_were_replaced_in_turn_count_against_the_rate_of_the_next_healer() {
+    let (mut cluster, mut id) = (Cluster::start(1), "s0c".to_owned());
+    let healer = Healer::of(&cluster, "heal --per-hour 2");
+    for _ in 0..2 {
+        cluster.fault(Fault::Kill, &id);
+        cluster.wait_until_replaced(&id);
+        id = cluster.successors().remove(0);
+    }
+    drop(healer);
+    cluster.fault(Fault::Kill, &id);
+    Healer::of(&cluster, "heal --per-hour 2").wait_for("--per-hour");
+    assert_eq!(cluster.successors(), [id]);
+}
+
+#[test]
 fn a_leader_refuses_a_healer_until_all_its_other_replicas_are_sound() {
     let mut cluster = Cluster::start_like(Spec { replicas: Some(5), ..Spec::default() }, 1);
     // The healer still reaches a node that is cut off, and finds nothing wrong with it.
