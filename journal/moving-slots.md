@@ -44,7 +44,7 @@ One machine of 32 cores at a load of 60 to 100, with the data in memory-backed f
 
 - Each piece keeps its own epoch, so thousands of moves make the map, the gossip and the status large.
 - A `WATCH` of a missing key can fail as too old after a move between shards that have been down for very different times.
-- After a forced recovery, a shard can serve slots that it had given away, until another shard tells it.
+- After a forced recovery, a shard could serve slots that it had given away. That is [fixed](bugs/forced-shard-serves-slots-that-it-gave-away.md).
 
 ## A model review
 

@@ -19,7 +19,7 @@ These were searched in the model of [the seals](seals.md#options), without inter
 
 `group/deposits.rs` has the steps. The model treats a deposit as one step, so real messages needed more rules.
 
-- **Tickets.** A repeated message could deposit a seal again after its return. So the keeper first issues a ticket, which is good once, and only with its present process.
+- **Tickets.** A repeated message could deposit a seal again after its return. So the keeper first issues a ticket, which is good once. It [outlives the keeper's process](bugs/stop-throws-its-seal-away.md).
 - **The process's boot id is the stamp.** It leaves the group, and names that, the ticket and its log's end in its last save. Every later process drops these before it saves. So a disk that names the keeper's deposit lacks nothing.
   At first the ticket was the stamp, which [lost a write](bugs/unused-ticket-lets-an-old-copy-resume.md).
 - **A start is silent until it has claimed the seal,** because its first question would announce a new epoch. Only a disk that names a ticket waits so, and for as long as the network is down. It gives up if the keeper denies it,

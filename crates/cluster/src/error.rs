@@ -94,6 +94,11 @@ pub enum Error {
          that to these servers, restart these nodes, and run the command again"
     )]
     FoundersRemain { nodes: String, shard: ShardId },
+    #[error(
+        "shard {other} does not serve, and it alone may know of slots that shard {forced} has given it, so nothing was done; \
+         bring shard {other} back first (`skein status` shows what it needs)"
+    )]
+    MovesUnknown { forced: ShardId, other: ShardId },
     #[error("shard {0} serves, so there is nothing to recover")]
     NothingToRecover(ShardId),
     #[error(

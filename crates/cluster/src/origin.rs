@@ -5,7 +5,7 @@ use std::path::Path;
 
 use hyper::Method;
 use skein_config::{Config, Origin};
-use skein_data::ShardId;
+use skein_data::{ShardId, SlotRange};
 use skein_monitoring::NodeStatus;
 use skein_protocol::NodeId;
 
@@ -18,6 +18,7 @@ pub struct UnsafeRecoveryPlan<'a> {
     pub kept: Vec<&'a NodeReport>,
     /// Those that do not answer, or whose data has another origin.
     pub left_out: Vec<&'a NodeReport>,
+    moves: &'a [SlotRange],
 }
 
 impl<'a> UnsafeRecoveryPlan<'a> {
@@ -54,7 +55,11 @@ impl<'a> UnsafeRecoveryPlan<'a> {
         if let Some(learner) = shard.learners.iter().find(is_ahead) {
             return Err(Error::LearnerIsAhead(learner.id.clone()));
         }
-        Ok(Self { kept, left_out })
+        // Another shard may need the same, so it is enough that it could begin.
+        let moves = moves_known_beside(status, shard.id, |other| {
+            other.nodes.iter().filter(|node| started_status(node).is_ok()).count() > other.nodes.len() / 2
+        })?;
+        Ok(Self { kept, left_out, moves })
     }
 
     /// Whether the best log shows that the shard has had a leader.
@@ -70,6 +75,23 @@ fn started_status(node: &NodeReport) -> Result<&NodeStatus, Error> {
     })
 }
 
+fn is_empty(status: &NodeStatus) -> bool {
+    status.log_index == 0 && !status.complete
+}
+
+/// The moves that the shard `forced` must not forget. Only its target may know of one, so every other shard must serve,
+/// unless it `is_excused`.
+fn moves_known_beside(
+    status: &ClusterStatus,
+    forced: ShardId,
+    is_excused: impl Fn(&ShardStatus) -> bool,
+) -> Result<&[SlotRange], Error> {
+    match status.shards.iter().find(|other| other.id != forced && !other.is_serving() && !is_excused(other)) {
+        Some(other) => Err(Error::MovesUnknown { forced, other: other.id }),
+        None => Ok(&status.moved),
+    }
+}
+
 fn random_origin() -> Origin {
     Origin(fastrand::u64(..))
 }
@@ -77,15 +99,23 @@ fn random_origin() -> Origin {
 impl RemoteCluster {
     /// Initializes a shard whose data is all lost, and returns whether it has. It always gets a new origin, so that a disk
     /// which turns up later is not overwritten. `dir` is the cluster's folder.
-    pub fn initialize_again(&self, dir: &Path, shard: &ShardStatus) -> Result<bool, Error> {
+    pub fn initialize_again(
+        &self,
+        dir: &Path,
+        status: &ClusterStatus,
+        shard: &ShardStatus,
+    ) -> Result<bool, Error> {
         let statuses = shard.nodes.iter().map(started_status).collect::<Result<Vec<_>, _>>()?;
-        if statuses.iter().any(|status| status.log_index > 0 || status.complete) {
+        if !statuses.into_iter().all(is_empty) {
             return Ok(false);
         }
+        let moves = moves_known_beside(status, shard.id, |other| {
+            other.nodes.iter().all(|node| started_status(node).is_ok_and(is_empty))
+        })?;
         self.retire_founders(Some(dir), shard.id, &Vec::from_iter(&shard.nodes))?;
         let origin = random_origin().to_string();
         for node in &shard.nodes {
-            if self.post(node, &format!("/reinitialize/{origin}"))? != origin {
+            if self.force(node, &format!("/reinitialize/{origin}"), moves)? != origin {
                 return Ok(false);
             }
         }
@@ -134,8 +164,12 @@ impl RemoteCluster {
         let Some((best, others)) = plan.kept.split_first() else { return Ok(()) };
         // That node may have restarted on another folder since it reported.
         let log_index = best.status.as_ref().map_or(0, |status| status.log_index);
-        self.post(best, &format!("{path}&log={log_index}"))?;
-        others.iter().try_for_each(|node| self.post(node, &path).map(drop))
+        self.force(best, &format!("{path}&log={log_index}"), plan.moves)?;
+        others.iter().try_for_each(|node| self.force(node, &path, plan.moves).map(drop))
+    }
+
+    fn force(&self, node: &NodeReport, path: &str, moves: &[SlotRange]) -> Result<String, Error> {
+        Ok(String::from_utf8_lossy(&self.post_json(&node.http, path, &moves)?).into_owned())
     }
 
     /// The nodes' numbers within their shard, one digit each.

@@ -144,14 +144,12 @@ impl Disk {
 
     /// Starts the work that `effect` asks of the disk, or gives it back if it asks for none.
     pub fn carry_out(&mut self, effect: Effect) -> Option<Effect> {
+        let seal = || self.store.node.state().seal.get().expect("the disk has started");
         match effect {
             Effect::Save(save) => self.saves.send(*save).expect("the log writer outlives the event loop"),
-            Effect::KeepSeal(replica, name) => {
-                self.store.node.state().seal.get().expect("the disk has started").keep(replica, name)
-            }
-            Effect::Seal(epoch) => {
-                self.store.node.state().seal.get().expect("the disk has started").set(epoch)
-            }
+            Effect::KeepSeal(replica, kept) => seal().keep(replica, kept),
+            Effect::ClaimSeal(claim) => seal().set_claim(claim),
+            Effect::Seal(epoch) => seal().set(epoch),
             Effect::Apply { index, deliveries, stretch } => self.apply(index, deliveries, stretch),
             Effect::Checkpoint(checkpoint) => self.give(Job::Checkpoint(checkpoint)),
             Effect::FetchSnapshot { from, origin, beyond, goal, tail, is_complete } => {

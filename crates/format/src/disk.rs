@@ -59,6 +59,26 @@ pub struct Deposit {
     pub tail: Position,
 }
 
+/// What a machine's memory has of one peer's seal. It is never on a disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct KeptSeal {
+    /// The name of the deposit that it holds.
+    pub name: Option<u64>,
+    /// The ticket that is good for the next deposit.
+    pub ticket: Option<u64>,
+    /// The claimant that got the last seal, and may ask again.
+    pub returned_to: Option<u64>,
+}
+
+/// A machine's claim to the seal of a deposit, which each of its processes goes on with. It is never on a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SealClaim {
+    /// The name of the deposit.
+    pub name: u64,
+    /// What the keeper knows the claimant by. It equals `name` on the machine that has given the seal up.
+    pub by: u64,
+}
+
 impl HardState {
     /// Records that the process `filler` of `replica` has begun to fill a disk, under a fence of this round.
     pub fn note_fill(&mut self, replica: u8, round: u32, filler: Epoch) {

@@ -25,7 +25,7 @@ mod time_limit;
 mod txn_table;
 
 pub use committed::{Delivery, VerdictMismatch};
-pub use disk::{Block, Checkpoint, Deposit, HardState, Lineage, Stored};
+pub use disk::{Block, Checkpoint, Deposit, HardState, KeptSeal, Lineage, SealClaim, Stored};
 pub use ended::{Ended, EndedTxns};
 pub use entry::{Entry, Proposed};
 pub use founding::{FolderId, Founders};

@@ -109,6 +109,12 @@ impl Context {
     /// The same, together with a roster that has been decided.
     pub fn learn_map(&mut self, roster: &Arc<Roster>, moved: &[SlotRange]) {
         self.settings.slots = self.settings.slots.with_roster(roster).with_all(moved);
+        self.learn_required_moves();
+    }
+
+    /// Takes in those whose targets are on its roster by now.
+    pub fn learn_required_moves(&mut self) {
+        self.settings.slots = self.settings.slots.with_all(&self.settings.required_moves);
     }
 
     pub fn is_removed(&self, shard: ShardId) -> bool {

@@ -38,7 +38,9 @@ pub enum Effect {
     Seal(Option<crate::Epoch>),
     /// Keep the seal of this peer in the machine's memory, for [the next process](crate::Settings::kept_seals), or forget it. That too must
     /// be done before any later effect.
-    KeepSeal(u8, Option<u64>),
+    KeepSeal(u8, skein_format::KeptSeal),
+    /// The same for [the claim](crate::Settings::seal_claim) to its own.
+    ClaimSeal(Option<skein_format::SealClaim>),
     /// Apply these to the store in order, then call [`handle_applied`](crate::Replica::handle_applied).
     Apply {
         /// The log up to here is then applied.

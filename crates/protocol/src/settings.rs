@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES};
 use skein_data::script::RunScripts;
-use skein_data::{Budget, ShardId, SlotMap};
+use skein_data::{Budget, ShardId, SlotMap, SlotRange};
 
 use crate::{Generation, MAX_REPLICAS};
 
@@ -42,8 +42,13 @@ pub struct Settings {
     pub starts_as_learner: bool,
     /// The epoch in the former process's seal, if that fits the disk that this one starts on.
     pub sealed_epoch: Option<crate::Epoch>,
-    /// The names of the seals that peers have left in this machine's memory.
-    pub kept_seals: [Option<u64>; crate::MAX_REPLICAS],
+    /// What this machine's memory has of each peer's seal.
+    pub kept_seals: [skein_format::KeptSeal; crate::MAX_REPLICAS],
+    /// The claim to this replica's own seal that the former process has left there, if that fits the disk.
+    pub seal_claim: Option<skein_format::SealClaim>,
+    /// The moves that the cluster knew of when an operator forced this shard to start. Its log may have lost them, and it serves
+    /// no client until it has them again.
+    pub required_moves: Vec<SlotRange>,
     /// Whether the founding shards serve no key before a restore has filled them.
     pub awaits_restore: bool,
     /// Whether any two nodes of the cluster have the same host.
@@ -81,6 +86,8 @@ impl Settings {
             starts_as_learner: false,
             sealed_epoch: None,
             kept_seals: Default::default(),
+            seal_claim: None,
+            required_moves: Vec::new(),
             awaits_restore: false,
             shares_hosts: true,
             spares_links: false,

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use skein_format::{Epoch, MAX_REPLICAS};
+use skein_format::{Epoch, KeptSeal, MAX_REPLICAS, SealClaim};
 
 use self::file::Mapping;
 pub use self::file::{default_folder, path_in, prepare_folder};
@@ -27,7 +27,7 @@ pub type Stamp = u64;
 /// The stamp of a frame that has none. No seal fits it.
 pub const NO_STAMP: Stamp = 0;
 
-/// The first word of a seal that is set. Another layout needs another value.
+/// The first word of a seal that is set. Another layout needs another value, unless it only appends words.
 const SET: u64 = u64::from_le_bytes(*b"skeinse2");
 
 /// What a seal is good for, as hashes. A start that differs in any of them erases it.
@@ -53,6 +53,13 @@ struct Words {
     binding: [AtomicU64; 3],
     /// The name of the seal that each peer has left here, or 0.
     kept: [AtomicU64; MAX_REPLICAS],
+    /// The [`Binding::memory`] of the words that follow. An earlier release may bind those above anew, and leave these.
+    handovers_memory: AtomicU64,
+    /// The rest of each [`KeptSeal`].
+    tickets: [AtomicU64; MAX_REPLICAS],
+    returned_to: [AtomicU64; MAX_REPLICAS],
+    /// A [`SealClaim`], unless the first is 0.
+    claim: [AtomicU64; 2],
 }
 
 #[derive(Clone, Debug)]
@@ -90,10 +97,15 @@ impl Seal {
         let is_current = found == words.done.load(SeqCst) || found == words.pending.load(SeqCst);
         if !(is_bound && is_complete && found != NO_STAMP && is_current) {
             self.set(None);
+            self.set_claim(None);
         }
         // The seals of peers do not depend on this node's disk. But a copy of this memory may have one that has since been returned.
         if [owner, memory] != [its_owner, its_memory] {
             store(words.kept.each_ref(), [0; MAX_REPLICAS]);
+        }
+        if [owner, memory] != [its_owner, words.handovers_memory.load(SeqCst)] {
+            self.forget_handovers();
+            words.handovers_memory.store(memory, SeqCst);
         }
         // A copy of the disk may have the other stamp, and must not resume once this one has answered anybody.
         store([&words.done, &words.pending], [found; 2]);
@@ -121,14 +133,44 @@ impl Seal {
         }
     }
 
-    /// Keeps the seal of a peer whose machine may reboot, or forgets it.
-    pub fn keep(&self, replica: u8, name: Option<u64>) {
-        self.words().kept[usize::from(replica)].store(name.unwrap_or(0), SeqCst);
+    /// Records a step in keeping the seal of a peer whose machine may reboot.
+    pub fn keep(&self, replica: u8, KeptSeal { name, ticket, returned_to }: KeptSeal) {
+        let (words, at) = (self.words(), usize::from(replica));
+        // A seal comes before its ticket is used up, and goes last. So a kill between two stores neither loses it nor makes another.
+        name.inspect(|&name| words.kept[at].store(name, SeqCst));
+        let values = [returned_to, ticket, name].map(Option::unwrap_or_default);
+        store([&words.returned_to[at], &words.tickets[at], &words.kept[at]], values);
     }
 
     /// What it keeps for each peer. That counts only after [`Self::check`].
-    pub fn kept(&self) -> [Option<u64>; MAX_REPLICAS] {
-        load(&self.words().kept).map(|name| (name != 0).then_some(name))
+    pub fn kept(&self) -> [KeptSeal; MAX_REPLICAS] {
+        let Words { kept, tickets, returned_to, .. } = self.words();
+        std::array::from_fn(|at| KeptSeal {
+            name: load_if_set(&kept[at]),
+            ticket: load_if_set(&tickets[at]),
+            returned_to: load_if_set(&returned_to[at]),
+        })
+    }
+
+    /// Lets the next process go on with this claim, or erases it.
+    pub fn set_claim(&self, claim: Option<SealClaim>) {
+        let [name, by] = &self.words().claim;
+        if claim != self.claim() {
+            name.store(0, SeqCst);
+            claim.inspect(|claim| store([by, name], [claim.by, claim.name]));
+        }
+    }
+
+    /// The claim that was set. That too counts only after [`Self::check`].
+    pub fn claim(&self) -> Option<SealClaim> {
+        let [name, by] = &self.words().claim;
+        Some(SealClaim { name: load_if_set(name)?, by: by.load(SeqCst) })
+    }
+
+    /// Forgets the tickets and claims of former processes. The seals stay.
+    pub fn forget_handovers(&self) {
+        let Words { tickets, returned_to, claim, .. } = self.words();
+        claim.iter().chain(tickets).chain(returned_to).for_each(|word| word.store(0, SeqCst));
     }
 
     /// A frame is about to be written.
@@ -157,6 +199,10 @@ impl Seal {
 
 fn load<const N: usize>(words: &[AtomicU64; N]) -> [u64; N] {
     words.each_ref().map(|word| word.load(SeqCst))
+}
+
+fn load_if_set(word: &AtomicU64) -> Option<u64> {
+    Some(word.load(SeqCst)).filter(|&value| value != 0)
 }
 
 fn store<const N: usize>(words: [&AtomicU64; N], values: [u64; N]) {

@@ -255,7 +255,7 @@ impl EventLoop {
 
     fn open(&mut self, mail: Mail) {
         if matches!(mail, Mail::Initialize(..) | Mail::UnsafeRecover(..)) {
-            // The shard may be about to forget moves of its slots. The gossip tells it of them.
+            // The shard may be about to forget changes of the roster. The gossip tells it of them.
             self.replica.survey_leaders(clock::now());
         }
         match mail {
@@ -273,6 +273,7 @@ impl EventLoop {
                 changes.into_iter().for_each(|(waiter, keys)| self.replica.handle_wait(waiter, keys))
             }
             Mail::Alive { asked_us } => self.replica.handle_alive(asked_us),
+            Mail::RequireMoves(moves) => self.replica.require_moves(moves),
             Mail::Initialize(origin, reply) => match self.replica.initialize(origin) {
                 Some(origin) => self.initializations.push((origin, reply)),
                 None => _ = reply.send(None),

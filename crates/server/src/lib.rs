@@ -38,6 +38,7 @@ mod levels;
 mod loop_load;
 mod membership;
 mod monitoring;
+mod moves_note;
 mod net;
 mod release;
 mod replica_handle;

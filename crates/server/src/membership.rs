@@ -42,7 +42,7 @@ pub(crate) struct Membership {
     withheld: Mutex<Vec<NodeId>>,
     /// The replacements in shards that it has not heard of yet.
     unplaced: Mutex<Vec<(NodeId, NodeConfig)>>,
-    dir: DataDir,
+    pub dir: DataDir,
     /// Held while the note is written, so that an older list cannot overwrite a newer one.
     saving: Mutex<()>,
 }

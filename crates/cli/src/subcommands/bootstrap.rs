@@ -43,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "shard {id} serves, so nothing was done; `skein status` shows which shards do not"
     );
     ensure!(
-        cluster.initialize_again(&dir, shard)?,
+        cluster.initialize_again(&dir, &status, shard)?,
         "shard {id} still has data on some replica, or this command was interrupted before; check the shard's \
          number with `skein status`, and recover from that replica with `skein unsafe-recover`"
     );

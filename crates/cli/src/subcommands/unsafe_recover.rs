@@ -43,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// Describes the risk that the operator accepts.
-fn describe_risk(shard: ShardId, UnsafeRecoveryPlan { kept, left_out }: &UnsafeRecoveryPlan) -> String {
+fn describe_risk(shard: ShardId, UnsafeRecoveryPlan { kept, left_out, .. }: &UnsafeRecoveryPlan) -> String {
     let (best, without) = match left_out.is_empty() {
         true => (&kept[0].id, String::new()),
         false => (&kept[0].id, format!(", and without {}", NodeReport::names(left_out))),

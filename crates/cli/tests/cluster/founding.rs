@@ -338,7 +338,8 @@ fn unused_founders_turn_up_after(command: &str, unmounted: &[&str]) {
         fs::copy(&config, prod.path(&format!("{id}.toml"))).unwrap();
         start(prod, id, if unmounted.contains(&id) { UNDER } else { "" });
     };
-    FIRST.into_iter().for_each(|id| install(&mut prod, id));
+    BOTH.into_iter().for_each(|id| install(&mut prod, id));
+    eventually("shard 1 to serve", || prod.status().shards[1].is_serving());
     let mut force = prod.skein(&format!("{command} --dir prod --accept-data-loss"));
     for id in FIRST {
         fails_saying(&mut force, &format!("still in the config of {id}"));

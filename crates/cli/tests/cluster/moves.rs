@@ -244,6 +244,38 @@ fn a_shard_that_starts_again_empty_takes_the_slots_that_it_had_last() {
 }
 
 #[test]
+fn a_forced_shard_that_hears_no_other_does_not_serve_a_slot_that_it_has_given_away() {
+    const FORCED: [&str; 3] = ["s0a", "s0b", "s0c"];
+    for command in ["bootstrap --lost-shard 0", "unsafe-recover s0c"] {
+        let cluster = Cluster::start(2);
+        let others = |fault| ["s1a", "s1b", "s1c"].into_iter().for_each(|id| cluster.fault(fault, id));
+        let mut force = skein(cluster.local.dir(), &format!("{command} --accept-data-loss"));
+        assert_eq!(cluster.ask("s0c", &["SET b old"]), ok());
+        cluster.fault(Fault::Kill, "s0c");
+        cluster.move_slots(&slot_of(b"b").to_string(), 1);
+        assert_eq!(cluster.ask("s1a", &["SET b new"]), ok());
+        others(Fault::Kill);
+        cluster.unmount(if command.starts_with("bootstrap") { &FORCED } else { &FORCED[..2] });
+        cluster.fault(Fault::Reboot, "s0c");
+        FORCED.into_iter().for_each(|id| drop(cluster.wait_until_waiting(id)));
+        fails_saying(&mut force, "bring shard 1 back first");
+
+        FORCED.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+        others(Fault::Restart);
+        cluster.wait_until(|status| status.shards[1].nodes.iter().all(|node| node.is_active()));
+        others(Fault::CutCrossShard);
+        FORCED.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
+        cluster.wait_until_started();
+        eventually("the forced start", || force.output().unwrap().status.success());
+        assert_eq!(cluster.ask("s0a", &[format!("SET {} 1", cluster.key(0, "stays"))]), ok());
+        let read = cluster.connect("s0a").call("GET b").unwrap();
+        assert!(read.is_error("REFUSED"), "{read:?} after {command}");
+        others(Fault::Heal);
+        assert_eq!(cluster.ask("s0a", &["GET b"]), text("new"));
+    }
+}
+
+#[test]
 fn the_status_of_many_shards_has_every_move_although_few_nodes_tell_of_each() {
     let cluster = Cluster::start_like(skein_cluster::Spec { replicas: Some(1), ..Default::default() }, 16);
     cluster.move_slots("1024-1030", 3);

@@ -89,7 +89,7 @@ impl RemoteCluster {
         for node in nodes.iter().cycle().take_while(|_| Instant::now() < deadline) {
             match self.post_json(&node.http, path, body) {
                 Err(Error::Unavailable { .. } | Error::Unreachable { .. }) => sleep(RETRY),
-                result => return result,
+                result => return result.map(drop),
             }
         }
         Err(Error::ShardUnavailable(place.shard))
@@ -126,13 +126,6 @@ impl RemoteCluster {
         let peers = self.config.nodes().filter(|(at, _)| at.shard == place.shard && *at != place);
         let assignment =
             Assignment { id: server.id.clone(), peers: peers.map(|(_, node)| node.clone()).collect(), keys };
-        self.post_json(&server.client.of_spare(), "/spare", &assignment).map_err(explain_node)
-    }
-
-    fn post_json(&self, address: &Address, path: &str, body: &impl serde::Serialize) -> Result<(), Error> {
-        let content = (Method::POST, serde_json::to_vec(body).expect("plain data can be encoded").into());
-        http::send_all(vec![address.clone()], self.credentials.as_ref(), content, path, TIMEOUT)?
-            .swap_remove(0)
-            .map(drop)
+        self.post_json(&server.client.of_spare(), "/spare", &assignment).map(drop).map_err(explain_node)
     }
 }

@@ -86,6 +86,17 @@ impl RemoteCluster {
         http::call(&node.http, self.credentials.as_ref(), method, path, timeout)
     }
 
+    pub(crate) fn post_json(
+        &self,
+        address: &Address,
+        path: &str,
+        body: &impl serde::Serialize,
+    ) -> Result<Bytes, Error> {
+        let content = (Method::POST, serde_json::to_vec(body).expect("plain data can be encoded").into());
+        http::send_all(vec![address.clone()], self.credentials.as_ref(), content, path, TIMEOUT)?
+            .swap_remove(0)
+    }
+
     /// Every node's answer in the config's order, and then every learner's.
     fn ask_all(&self, path: &str, timeout: Duration) -> Result<Vec<Result<Bytes, Error>>, Error> {
         let addresses = self.config.servers().map(|(_, node)| node.http.clone()).collect();

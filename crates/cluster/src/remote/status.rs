@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Serialize, Serializer};
 use skein_config::{Address, ClusterId, Config, NodeConfig, Zone};
-use skein_data::{Move, Roster, ShardId};
+use skein_data::{Move, Roster, ShardId, SlotRange};
 use skein_monitoring::{Imbalance, NodeStatus, ShardList};
 use skein_protocol::{NodeId, Role};
 
@@ -33,6 +33,9 @@ pub struct ClusterStatus {
     pub cluster: ClusterId,
     /// Its shards, but for those that have been removed.
     pub shards: Shards<ShardStatus>,
+    /// The ranges of slots that any node knows to have moved.
+    #[serde(skip)]
+    pub(crate) moved: Vec<SlotRange>,
     /// The shards that stand out.
     pub imbalance: Imbalance,
     /// What is wrong in its config, or in the credentials that reached it. Each node has its own warnings too.
@@ -145,7 +148,7 @@ impl RemoteCluster {
         if self.config == before { Ok(status) } else { self.refresh(timeout) }
     }
 
-    /// The id of each replica of `shard`, with its status if it answers.
+    /// The id of each replica of `shard`, with its status and its broken links if it answers.
     pub(crate) fn replicas_of(
         &self,
         shard: ShardId,
@@ -157,7 +160,7 @@ impl RemoteCluster {
             addresses,
             self.credentials.as_ref(),
             hyper::Method::GET,
-            "/status",
+            "/status?links",
             timeout,
         )?;
         let replicas = nodes.iter().zip(bodies).map(|(node, body)| {
@@ -241,7 +244,13 @@ impl ClusterStatus {
             shards[usize::from(owner)].slots.push([*slots.start(), *slots.end()]);
         }
         let imbalance = Imbalance::among(shards.iter().filter_map(|shard| shard.leader()?.status.as_ref()));
-        let mut status = Self { cluster: config.cluster, shards, imbalance, warnings: zone_warnings(config) };
+        let mut status = Self {
+            cluster: config.cluster,
+            shards,
+            moved: map.moved(),
+            imbalance,
+            warnings: zone_warnings(config),
+        };
         let answers = Vec::from_iter(status.nodes().flat_map(|node| &node.status));
         status.warnings.extend(super::differences::warnings(&answers));
         let leaving = status.latest_list().map(|(_, list)| list.leaving.clone()).unwrap_or_default();

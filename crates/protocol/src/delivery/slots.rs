@@ -47,15 +47,19 @@ pub(crate) struct Slots {
     controls: Vec<TxnId>,
     /// No control is open, no move is under way, and every open part was admitted under the present state. Only a sweep sets it.
     pub(super) is_quiet: bool,
+    /// The state lacks a [required move](crate::Settings::required_moves). No vote depends on this, for leaders may differ in it.
+    pub(super) lacks_moves: bool,
 }
 
 impl Slots {
     pub(super) fn new(start: Index, clock: u64, env: &Env) -> Self {
         let state = skein_data::ShardState::clone(&env.txn_table.shard_state);
         let is_founding = env.cx.me.shard < env.cx.founding_slots.shards();
+        let ownership = Ownership::new(env.cx.me.shard, &env.cx.founding_slots, state)
+            .awaiting_restore(env.cx.settings.awaits_restore && is_founding);
         Self {
-            ownership: Ownership::new(env.cx.me.shard, &env.cx.founding_slots, state)
-                .awaiting_restore(env.cx.settings.awaits_restore && is_founding),
+            lacks_moves: lacks_moves(&ownership, env.cx),
+            ownership,
             index: start,
             left_index: start,
             last_begun: 0,
@@ -121,12 +125,21 @@ impl Slots {
     /// Objects to a part or a read that has just arrived, or is being evaluated, unless it is served.
     #[inline]
     pub(super) fn screen(&self, id: TxnId, part: &Part, cx: &Context) -> Result<(), Objection> {
-        if self.ownership.serves(part) {
+        let may_be_wrong = self.lacks_moves && part.control().is_none();
+        if self.ownership.serves(part) && !may_be_wrong {
             return Ok(());
         }
         let notice = moved(id, self.ownership.unserved(part, u64::MAX), cx);
         Err(Objection { mark: Mark::AbandonedMoved, notice: Some(notice) })
     }
+}
+
+/// Whether the shard still owns slots as it did before a required move of them.
+fn lacks_moves(ownership: &Ownership, cx: &Context) -> bool {
+    cx.settings.required_moves.iter().any(|required| {
+        let known = ownership.map().ranges_in(required.slots());
+        known.iter().any(|known| known.owner == cx.me.shard && known.epoch < required.epoch)
+    })
 }
 
 /// A leaving shard still deletes its leftovers, and follows the roster.
@@ -240,6 +253,7 @@ impl Scheduler {
         changes.take_if(|_| ownership.state().moving.is_none());
         env.cx.learn_map(&ownership.state().roster, &ownership.state().moved);
         env.log_with_next(Entry::Slots(Arc::new(ownership.state().clone())));
+        self.slots.lacks_moves = lacks_moves(&self.slots.ownership, env.cx);
         (self.slots.index, self.slots.changed_at) = (index, self.leader.clock());
         control.and_then(Control::rows).map_or(0, |rows| rows.cost().bytes)
     }

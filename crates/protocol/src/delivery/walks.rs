@@ -94,7 +94,8 @@ impl Scheduler {
                 }
             };
             if let Some((now_ms, snapshot, ownership)) = ready {
-                let Some(SlotRange { last, epoch, .. }) = ownership.served_from(walk.slot()) else {
+                let served = ownership.served_from(walk.slot()).filter(|_| !self.slots.lacks_moves);
+                let Some(SlotRange { last, epoch, .. }) = served else {
                     cx.send(id.delegate, moved(*id, [walk.slot()].into_iter(), cx));
                     env.group.send_as_leader(id.delegate, Message::ReadReply(*id, Verdict::Moved), cx);
                     return false;

@@ -7,13 +7,17 @@
 //! Two processes must never share an epoch, so there is at most one seal at any time:
 //!
 //! - It goes to one peer, and only once the machine's own is erased.
-//! - A ticket is good for one deposit with one process, so no repeated message makes another.
+//! - A ticket is good for one deposit with one machine, so no repeated message makes another.
 //! - It goes back only to a disk from the stop that handed it over. One from a stop that was cut short can have the same ticket.
-//! - The keeper has it in its machine's memory, never on a disk, and forgets it before giving it to one process.
+//! - The keeper has it in its machine's memory, never on a disk, and forgets it before giving it to one claimant.
+//!
+//! Either process may die at any step, and any message may be lost. So both sides keep their [tickets](KeptSeal) and
+//! [claims](SealClaim) in their machines' memory, and their next processes go on from there. A claim by the machine that has erased
+//! the seal also hands it over, in case that message has never arrived.
 
 use std::task::Poll;
 
-use skein_format::{Custody, Deposit};
+use skein_format::{Custody, Deposit, KeptSeal, SealClaim};
 
 use super::Group;
 use super::sealing::Sealing;
@@ -26,7 +30,7 @@ pub(super) struct Deposits {
     own: Own,
     /// When its question is next repeated.
     ask_us: u64,
-    kept: [Kept; MAX_REPLICAS],
+    kept: [KeptSeal; MAX_REPLICAS],
 }
 
 /// What this process is doing about its own seal.
@@ -46,24 +50,15 @@ enum Own {
     /// `others` have answered, and since `enough_us` they would be a majority with this replica.
     Claiming {
         deposit: Deposit,
+        by: BootId,
         others: Replicas,
         enough_us: Option<u64>,
     },
 }
 
-/// What it keeps for one peer.
-#[derive(Clone, Copy, Debug, Default)]
-struct Kept {
-    seal: Option<u64>,
-    /// How many of that peer's tickets are used up.
-    spent: u64,
-    /// The process that got the last seal, and may ask again.
-    returned_to: Option<BootId>,
-}
-
 impl Deposits {
     pub fn new(cx: &Context) -> Self {
-        Self { kept: cx.settings.kept_seals.map(|seal| Kept { seal, ..Kept::default() }), ..Self::default() }
+        Self { kept: cx.settings.kept_seals, ..Self::default() }
     }
 
     /// Whether the process must neither take part, nor save anything after its deposit.
@@ -71,8 +66,12 @@ impl Deposits {
         !matches!(self.own, Own::Nothing | Own::Asking { .. } | Own::Unneeded)
     }
 
-    pub fn claim(&mut self, deposit: Deposit) {
-        self.own = Own::Claiming { deposit, others: Replicas::default(), enough_us: None };
+    /// Goes on with the former process's claim to this deposit, or begins one.
+    pub fn claim(&mut self, deposit: Deposit, boot_id: BootId, cx: &mut Context) {
+        let inherited = cx.settings.seal_claim.filter(|claim| claim.name == deposit.name);
+        let by = inherited.map_or(boot_id, |claim| claim.by);
+        cx.emit(Effect::ClaimSeal(Some(SealClaim { name: deposit.name, by })));
+        self.own = Own::Claiming { deposit, by, others: Replicas::default(), enough_us: None };
     }
 
     fn ask(&mut self, peers: impl IntoIterator<Item = NodeId>, question: Custody, cx: &mut Context) {
@@ -116,6 +115,7 @@ impl Group {
             }
             &mut Own::Saving(deposit) => {
                 if self.saved().lineage.deposit == Some(deposit) && self.sealing == Sealing::Sealed {
+                    cx.emit(Effect::ClaimSeal(Some(SealClaim { name: deposit.name, by: deposit.name })));
                     self.forfeit_seal(cx);
                     cx.mark(Mark::SealDeposited);
                     (self.deposits.own, self.deposits.ask_us) = (Own::Handing(deposit), 0);
@@ -130,8 +130,8 @@ impl Group {
             {
                 self.give_up_claim(cx)
             }
-            &mut Own::Claiming { deposit, .. } => {
-                self.deposits.ask(cx.peers(), Custody::Claim(deposit, self.boot_id), cx)
+            &mut Own::Claiming { deposit, by, .. } => {
+                self.deposits.ask(cx.peers(), Custody::Claim(deposit, by), cx)
             }
         }
     }
@@ -144,7 +144,10 @@ impl Group {
         self.deposits.own = match offers.first().filter(|_| is_useful && can_finish) {
             None => Own::Unneeded,
             Some(&(keeper, ticket)) => {
-                self.step_down(cx);
+                // One that has resumed may still be recovering, and must not pass for a follower.
+                if self.incarnation.is_some() {
+                    self.step_down(cx);
+                }
                 Own::Saving(*self.hard.lineage.deposit.insert(Deposit {
                     keeper,
                     ticket,
@@ -160,6 +163,7 @@ impl Group {
     pub(super) fn give_up_claim(&mut self, cx: &mut Context) {
         if matches!(self.deposits.own, Own::Claiming { .. }) {
             self.deposits.own = Own::Nothing;
+            cx.emit(Effect::ClaimSeal(None));
             self.take_epoch_above(self.hard.epochs.of(cx.me), cx);
         }
     }
@@ -172,13 +176,14 @@ impl Group {
             (Custody::Taken(name), &mut Own::Handing(deposit)) if name == deposit.name => {
                 self.deposits.own = Own::Handed(deposit)
             }
-            (Custody::Returned(to), Own::Claiming { .. }) if to == self.boot_id => {
+            (Custody::Returned(to), Own::Claiming { by, .. }) if to == *by => {
                 self.deposits.own = Own::Nothing;
                 cx.mark(Mark::SealReclaimed);
                 cx.emit(Effect::Seal(Some(self.hard.epochs.of(cx.me))));
+                cx.emit(Effect::ClaimSeal(None));
                 self.resume(cx);
             }
-            (Custody::Denied(to), Own::Claiming { deposit, others, enough_us }) if to == self.boot_id => {
+            (Custody::Denied(to), Own::Claiming { deposit, by, others, enough_us }) if to == *by => {
                 *others = others.with(from.replica);
                 if from.replica == deposit.keeper {
                     self.give_up_claim(cx);
@@ -198,26 +203,30 @@ impl Group {
         let stays = self.incarnation.is_some() && !self.is_outside_group(cx) && !self.handover.is_stopping;
         let is_willing = stays && !self.condition(cx).log_hangs(cx);
         let kept = &mut self.deposits.kept[usize::from(from.replica)];
-        let valid = self.boot_id.wrapping_add(kept.spent);
-        match step {
-            Custody::Ask => is_willing.then_some(Custody::Offer(valid)),
-            Custody::Hand(Deposit { ticket, name, .. }) => {
-                if ticket == valid {
-                    (kept.seal, kept.spent) = (Some(name), kept.spent + 1);
-                    cx.emit(Effect::KeepSeal(from.replica, kept.seal));
-                }
-                (kept.seal == Some(name)).then_some(Custody::Taken(name))
+        let valid = *kept.ticket.get_or_insert(self.boot_id);
+        let mut use_ticket = |deposit: Deposit, is_handed: bool| {
+            if deposit.ticket == valid {
+                kept.ticket = Some(valid.wrapping_add(1));
+                kept.name = if is_handed { Some(deposit.name) } else { kept.name };
             }
-            Custody::Claim(Deposit { ticket, name, .. }, by) => {
+        };
+        let answer = match step {
+            Custody::Ask => is_willing.then_some(Custody::Offer(valid)),
+            Custody::Hand(deposit) => {
+                use_ticket(deposit, true);
+                (kept.name == Some(deposit.name)).then_some(Custody::Taken(deposit.name))
+            }
+            Custody::Claim(deposit, by) => {
                 // A deposit that is still on its way must not outlive this answer.
-                kept.spent += u64::from(ticket == valid);
-                if kept.seal == Some(name) {
-                    (kept.seal, kept.returned_to) = (None, Some(by));
-                    cx.emit(Effect::KeepSeal(from.replica, None));
+                use_ticket(deposit, by == deposit.name);
+                if kept.name == Some(deposit.name) {
+                    (kept.name, kept.returned_to) = (None, Some(by));
                 }
                 Some(if kept.returned_to == Some(by) { Custody::Returned(by) } else { Custody::Denied(by) })
             }
             Custody::Offer(_) | Custody::Taken(_) | Custody::Returned(_) | Custody::Denied(_) => None,
-        }
+        };
+        cx.emit(Effect::KeepSeal(from.replica, *kept));
+        answer
     }
 }

@@ -31,6 +31,7 @@ impl Group {
         // No later save names it, so a disk that does is as the process that made the deposit left it.
         let deposit = self.hard.lineage.deposit.take();
         if cx.settings.sealed_epoch == Some(saved) && may_resume {
+            erase_claim(cx);
             return self.resume(cx);
         }
         if cx.settings.sealed_epoch.is_some() {
@@ -38,8 +39,10 @@ impl Group {
         }
         let is_intact = |deposit: &Deposit| self.hard.complete && deposit.tail == self.log.tail();
         if let Some(deposit) = deposit.filter(|it| is_intact(it) && may_resume) {
-            self.deposits.claim(deposit);
-        } else if !self.is_retired(cx) {
+            return self.deposits.claim(deposit, self.boot_id, cx);
+        }
+        erase_claim(cx);
+        if !self.is_retired(cx) {
             self.take_epoch_above(saved, cx);
         }
     }
@@ -87,5 +90,12 @@ impl Group {
         if std::mem::replace(&mut self.sealing, Sealing::Forfeited) == Sealing::Sealed {
             cx.emit(Effect::Seal(None));
         }
+    }
+}
+
+/// Erases the former process's claim, which this one does not go on with.
+fn erase_claim(cx: &mut Context) {
+    if cx.settings.seal_claim.is_some() {
+        cx.emit(Effect::ClaimSeal(None));
     }
 }

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use skein_data::{Exported, RosterChange, ShardState, SlotMap, Walk};
+use skein_data::{Exported, RosterChange, ShardState, SlotMap, SlotRange, Walk};
 
 use super::Replica;
 use crate::{MoveError, MoveOrder, NodeId, Routing, ScanChunk};
@@ -17,6 +17,12 @@ impl Replica {
     /// What its shard's committed log says about slots.
     pub fn shard_state(&self) -> &Arc<ShardState> {
         &self.apply_queue.txn_table().shard_state
+    }
+
+    /// Sets the [required moves](crate::Settings::required_moves). This must precede the operator's command.
+    pub fn require_moves(&mut self, moves: Vec<SlotRange>) {
+        self.cx.settings.required_moves = moves;
+        self.cx.learn_required_moves();
     }
 
     /// Starts to give slots to another shard. Unless that fails at once, one [`Event::Moved`](crate::Event::Moved) follows.

@@ -3,22 +3,48 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Bytes;
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use skein_config::Origin;
+use skein_data::{SLOTS, SlotRange};
 use skein_protocol::{MAX_REPLICAS, Replicas};
 use tokio::sync::oneshot;
 
 use crate::monitoring::Observer;
+use crate::moves_note;
 use crate::replica_handle::Mail;
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Saves the moves in the body of a forced start, and tells the replica of them.
+async fn require_moves(node: &Observer, body: &[u8]) -> Result<(), (StatusCode, &'static str)> {
+    if body.is_empty() {
+        return Ok(());
+    }
+    let is_valid = |range: &SlotRange| range.first <= range.last && range.last < SLOTS;
+    let moves = serde_json::from_slice(body).ok().filter(|moves: &Vec<_>| moves.iter().all(is_valid));
+    let moves = moves.ok_or((StatusCode::BAD_REQUEST, "the body must list ranges of slots"))?;
+    let dir = node.membership.dir.clone();
+    let Ok(Ok(moves)) =
+        tokio::task::spawn_blocking(move || moves_note::write(&dir, &moves).map(|()| moves)).await
+    else {
+        return Err((
+            StatusCode::SERVICE_UNAVAILABLE,
+            "it cannot save which slots have moved (is its disk full?)",
+        ));
+    };
+    node.event_loop.post(Mail::RequireMoves(moves));
+    Ok(())
+}
 
 /// Gives an empty disk this origin, whatever it may once have held, and answers with the origin that the disk has then saved.
 pub(super) async fn reinitialize(
     State(node): State<Arc<Observer>>,
     Path(origin): Path<Origin>,
+    moves: Bytes,
 ) -> Result<String, (StatusCode, &'static str)> {
+    require_moves(&node, &moves).await?;
     let (reply, replied) = oneshot::channel();
     node.event_loop.post(Mail::Initialize(origin.0, reply));
     let busy = (
@@ -35,6 +61,7 @@ pub(super) async fn unsafe_recover(
     State(node): State<Arc<Observer>>,
     Path(origin): Path<Origin>,
     RawQuery(query): RawQuery,
+    moves: Bytes,
 ) -> Result<(), (StatusCode, &'static str)> {
     let query = query.unwrap_or_default();
     let (without, log_index) = query.split_once("&log=").unwrap_or((&query, "0"));
@@ -44,6 +71,7 @@ pub(super) async fn unsafe_recover(
         let why = "its log is shorter than a moment ago (is its volume not mounted?), so nothing was done";
         return Err((StatusCode::CONFLICT, why));
     }
+    require_moves(&node, &moves).await?;
     node.event_loop.post(Mail::UnsafeRecover(origin.0, left_out));
     tracing::warn!(%origin, ?left_out, "an operator has started an unsafe recovery of this shard, which may lose commits");
     Ok(())

@@ -191,12 +191,16 @@ fn open(
     let seal = seals.open(membership)?;
     let Loaded { mut log, stored, reader, writer, checkpoint } = skein_disk::load(&host, dir, memory_bytes)?;
     let sealed_epoch = log.attach_seal(seal, &stored);
-    let kept_seals = log.seal().kept();
+    if membership.levels.get().active < skein_data::Level::THIRD {
+        log.seal().forget_handovers();
+    }
+    let (kept_seals, seal_claim) = (log.seal().kept(), log.seal().claim());
     tracing::info!(id = membership.own().id, data = %folder.path.display(), checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), resumes = sealed_epoch.is_some(), "started");
 
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
-    let settings = Settings { sealed_epoch, kept_seals, ..settings(membership) };
+    let required_moves = crate::moves_note::read(dir);
+    let settings = Settings { sealed_epoch, kept_seals, seal_claim, required_moves, ..settings(membership) };
     let time = time_note::read(dir);
     let mut replica = Replica::new(membership.me, settings, stored, checkpoint, nonce, clock::now());
     time.into_iter().for_each(|(origin, reading)| replica.resume_time(origin, reading));

@@ -54,7 +54,8 @@ impl World {
                 self.stamp_save(node);
                 self.start_device(node, Device::Log);
             }
-            Effect::KeepSeal(replica, ticket) => self.machine(node).memory.seal().keep(replica, ticket),
+            Effect::KeepSeal(replica, kept) => self.machine(node).memory.seal().keep(replica, kept),
+            Effect::ClaimSeal(claim) => self.machine(node).memory.seal().set_claim(claim),
             Effect::Seal(epoch) => self.machine(node).memory.seal().set(epoch),
             Effect::Apply { index, deliveries, .. } => {
                 self.give_store(node, StoreJob::Apply(index, deliveries))

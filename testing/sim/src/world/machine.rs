@@ -211,6 +211,7 @@ impl World {
             listed_shards: Vec::from_iter((0..=me.shard).filter(|_| me.shard >= self.founding.shards())),
             sealed_epoch: self.check_seal(node),
             kept_seals: self.machine(node).memory.seal().kept(),
+            seal_claim: self.machine(node).memory.seal().claim(),
             ..self.settings.clone()
         };
         if self.has_real_storage() {

@@ -6,6 +6,11 @@ use skein_protocol::{MoveError, MoveOrder, MoveReport, NodeId};
 use super::{Input, Topic, World};
 
 impl World {
+    /// Gives every process that starts from now on these [required moves](skein_protocol::Settings::required_moves).
+    pub fn require_moves(&mut self, moves: Vec<skein_data::SlotRange>) {
+        self.settings.required_moves = moves;
+    }
+
     /// Has an operator give the node an order.
     pub fn move_slots(&mut self, node: NodeId, order: MoveOrder) {
         self.trace(node, Topic::Fault, || format!("gets {order:?}"));

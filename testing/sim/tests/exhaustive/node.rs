@@ -198,7 +198,7 @@ impl Nodes {
                     Effect::Reply(ticket, reply) => replies.push((ticket, reply)),
                     Effect::ReplyUnconfirmed(_, answer, term) => unconfirmed = Some((answer, term)),
                     Effect::Report(event) => events.push(event),
-                    Effect::Seal(_) | Effect::KeepSeal(..) => {}
+                    Effect::Seal(_) | Effect::KeepSeal(..) | Effect::ClaimSeal(_) => {}
                     other => panic!("the logs are too short for {other:?}"),
                 }
             }

@@ -1,8 +1,8 @@
 //! Moving slots: what clients see of it, and the cases that random seeds seldom reach.
 
 use skein_data::{
-    Answer, Condition, Control, ControlOp, Handover, Key, Op, Output, Ownership, Rejection, Step, Timestamp,
-    Token, TokenUse, Transaction, Verdict, Walk, slot_of,
+    Answer, Condition, Control, ControlOp, Handover, Key, Op, Output, Ownership, Rejection, SlotRange, Step,
+    Timestamp, Token, TokenUse, Transaction, Verdict, Walk, slot_of,
 };
 use skein_protocol::{MoveError, MoveOrder, MoveReport, Refusal};
 use skein_sim::world::Device;
@@ -429,4 +429,19 @@ fn a_block_whose_pttls_a_move_separates_gets_its_error_at_once() -> TestResult {
         ensure(cluster.call("s2b", "get z0")? == [Output::Nil], "a write")?;
     }
     Ok(())
+}
+
+#[test]
+fn a_shard_serves_nothing_before_it_has_adopted_a_required_move() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", "set x0 old")?;
+    let slot = slot_of(&cluster.key("x0")?.name);
+    let epoch = Timestamp { counter: 1, ..Timestamp::default() };
+    // The target is not on its roster, so it cannot adopt the move.
+    cluster.world.require_moves(vec![SlotRange { first: slot, last: slot, owner: 2, epoch }]);
+    stop_shard(&mut cluster, 0, DELAY_US)?;
+    let tickets = [cluster.ask("s0a", "get x0")?, cluster.ask("s1a", "set x0 lost")?];
+    cluster.run(3_000 * DELAY_US)?;
+    let outputs = tickets.map(|ticket| cluster.outputs(ticket));
+    ensure(outputs == [None, None], outputs)
 }

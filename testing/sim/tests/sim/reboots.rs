@@ -270,3 +270,72 @@ fn the_process_may_be_killed_at_any_instant_of_its_stop_under_writes() -> TestRe
     }
     Ok(())
 }
+
+/// No machine reboots, so the shard must need nobody.
+#[test]
+fn the_keeper_may_be_killed_or_cut_off_at_any_instant_of_a_stop() -> TestResult {
+    let faults: [fn(&mut Shard) -> TestResult; 2] = [
+        |shard| shard.connect(&[]),
+        |shard| {
+            shard.0.world.kill(B, 0);
+            Ok(())
+        },
+    ];
+    for (after, fault) in (0..4).chain(145..160).flat_map(|after| faults.map(|fault| (after, fault))) {
+        let mut shard = Shard::new(3)?;
+        shard.connect(&["ab"])?;
+        shard.0.world.deposit_seal(A);
+        shard.run(after)?;
+        fault(&mut shard)?;
+        let copy = shard.stop(A)?;
+        shard.connect(&["ab"])?;
+        [A, B].into_iter().for_each(|node| restart_process(&mut shard.0.world, node));
+        shard.run(900)?;
+        ensure(!shard.is_recovering("s0a")?, after)?;
+        shard.try_the_copy(copy)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn either_process_may_be_killed_while_the_seal_is_on_its_way_back() -> TestResult {
+    [A, B].into_iter().try_for_each(|killed| {
+        on_both_disks(|mut shard| {
+            let copy = shard.deposit_with_b()?;
+            shard.cut("b", "a")?;
+            shard.reboot(A)?;
+            restart_process(&mut shard.0.world, killed);
+            shard.connect(&["ab"])?;
+            shard.run(900)?;
+            ensure(!shard.is_recovering("s0a")?, killed)?;
+            shard.try_the_copy(copy)
+        })
+    })
+}
+
+/// For all that the keeper can tell, another machine still has the seal.
+#[test]
+fn a_disk_from_a_stop_that_was_cut_short_hands_nothing_over() -> TestResult {
+    let mut shard = cut_a_stop_short()?;
+    shard.reboot(A)?;
+    ensure_waits(&mut shard, &["s0a"], "s0b")
+}
+
+#[test]
+fn a_process_that_stops_before_it_has_recovered_does_not_become_a_follower() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    shard.write("s0a")?;
+    shard.connect(&["ab"])?;
+    shard.0.world.lengthen(B, A, 100 * DELAY_US);
+    restart_process(&mut shard.0.world, A);
+    shard.0.world.deposit_seal(A);
+    shard.0.run_until("s0a", "Custody(Offer")?;
+    shard.cut("b", "a")?;
+    shard.0.run_until("s0a", "SealDeposited")?;
+    ensure(shard.is_recovering("s0a")?, "a follower that has not recovered")?;
+    shard.0.world.lengthen(B, A, 0);
+    shard.run(200)?;
+    shard.connect(&["ab"])?;
+    shard.reboot(A)?;
+    shard.read_the_write("s0a")
+}
