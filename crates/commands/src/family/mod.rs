@@ -3,6 +3,7 @@
 pub(crate) mod algebra;
 pub(crate) mod bits;
 pub(crate) mod blocking;
+pub(crate) mod channel_list;
 pub(crate) mod channels;
 mod clients;
 pub(crate) mod cluster;
@@ -30,11 +31,13 @@ pub(crate) mod strings;
 
 use skein_data::ShardId;
 
-use crate::NodeInfo;
 use crate::error::{Error, quote};
-use crate::login::Login;
+use crate::limits::AMPLE_BUDGET_BYTES;
+use crate::login::{Credential, Login};
+use crate::plan::is;
 use crate::reply::Shape;
 use crate::resp::{Protocol, Writer};
+use crate::{Args, NodeInfo};
 
 /// The release of Redis whose replies Skein gives. Clients choose features by it.
 const REDIS_VERSION: &str = "7.0.15";
@@ -47,14 +50,14 @@ pub(crate) struct Client {
     /// See [`Plan::visible_shard`](crate::plan::Plan::visible_shard).
     pub visible_shard: Option<ShardId>,
     pub name: String,
-    /// `None` until it logs in.
-    pub user: Option<Box<str>>,
-    /// What it has logged in with, to be tried again when the users change.
-    pub password: Box<[u8]>,
+    /// `None` until it logs in, and on a node without users.
+    pub credential: Option<Box<Credential>>,
     /// Its name and its version.
     pub library: Option<Box<[String; 2]>>,
     /// `None` while it has none.
     pub subscriptions: Option<Box<channels::Subscriptions>>,
+    /// What has been prepared for its next command.
+    pub channel_list: Option<Box<channel_list::ChannelList>>,
 }
 
 impl Client {
@@ -65,11 +68,22 @@ impl Client {
             login,
             visible_shard: None,
             name: String::new(),
-            user: None,
-            password: Box::default(),
+            credential: None,
             library: None,
             subscriptions: None,
+            channel_list: None,
         }
+    }
+
+    /// Does the part of its next command that is too long for one go. Returns false if the command must wait for a new budget.
+    pub fn prepare(&mut self, words: Args, node: &dyn NodeInfo, budget_bytes: &mut isize) -> bool {
+        if *budget_bytes < AMPLE_BUDGET_BYTES && scripts::may_compile_long(words) {
+            *budget_bytes = 0.min(*budget_bytes);
+        }
+        if self.channel_list.is_none() && is(words[0], "PUBSUB") && self.login != Login::Awaited {
+            self.channel_list = channel_list::ChannelList::begin(&words[1..], node).map(Box::new);
+        }
+        self.channel_list.as_mut().is_none_or(|list| list.filter(budget_bytes)) && *budget_bytes > 0
     }
 
     pub fn reset(&mut self) {

@@ -1,8 +1,10 @@
 //! Sessions, driven through their public interface against a database in memory.
 
 mod bounds;
+mod channels;
 mod fetching;
 mod guesses;
+mod levels;
 mod loops;
 mod memory;
 mod pipelines;
@@ -10,3 +12,4 @@ mod resends;
 mod scripts;
 mod stamps;
 mod transcripts;
+mod turns;
