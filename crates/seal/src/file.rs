@@ -24,12 +24,16 @@ pub(crate) struct Mapping {
     boot_id: String,
 }
 
+/// The [`Binding::memory`] that a start would find now. A store to the mapping leaves it alone. But a backup that is written over
+/// the file changes its `ctime`, which no tool can put back.
+fn identify_memory(file: &File, boot_id: &str) -> io::Result<u64> {
+    let file = file.metadata()?;
+    Ok(identify(&file, (boot_id, file.ctime(), file.ctime_nsec(), file.nlink())))
+}
+
 impl Mapping {
-    /// The [`Binding::memory`] that a start would find now. A store to the mapping leaves it alone. But a backup that is written over
-    /// the file changes its `ctime`, which no tool can put back.
     fn identify(&self) -> io::Result<u64> {
-        let file = self.lock.metadata()?;
-        Ok(identify(&file, (&self.boot_id, file.ctime(), file.ctime_nsec(), file.nlink())))
+        identify_memory(&self.lock, &self.boot_id)
     }
 
     /// Whether the next process would find it with this [`Binding::memory`]. A login manager may empty a user's shared memory.
@@ -37,14 +41,15 @@ impl Mapping {
         self.identify().is_ok_and(|now| now == memory)
     }
 
-    /// Makes the first store, which may change the `ctime`, and returns the binding from then on. A seal that fitted still does.
-    fn touch(&self) -> io::Result<u64> {
-        let ([_, memory, _], before) = (&self.words().binding, self.identify()?);
+    /// Makes the first store, which may change the `ctime`, and returns the binding from then on. A seal that fitted `before` still does.
+    fn touch(&self, before: u64) -> io::Result<u64> {
+        let Words { binding: [_, memory, _], handovers_memory, .. } = self.words();
         // On Linux this read maps the page for stores too, so a kill in between costs no seal.
-        let found = memory.load(SeqCst);
-        memory.store(found, SeqCst);
+        memory.store(memory.load(SeqCst), SeqCst);
         let after = self.identify()?;
-        memory.store(if found == before { after } else { 0 }, SeqCst);
+        for word in [memory, handovers_memory] {
+            word.store(if word.load(SeqCst) == before { after } else { 0 }, SeqCst);
+        }
         Ok(after)
     }
 
@@ -95,14 +100,16 @@ impl Seal {
         if lock.metadata()?.ino() != file.metadata()?.ino() {
             return Err(io::Error::other("the seal was removed while it was being opened"));
         }
+        let boot_id = fs::read_to_string(BOOT_ID)?;
+        let before = identify_memory(&lock, &boot_id)?;
         // Written, so that a full tmpfs fails here and not at a store.
         let length = file.seek(SeekFrom::End(0))? as usize;
         file.write_all(&vec![0; size_of::<Words>().saturating_sub(length)])?;
         let data = fs::metadata(data)?;
-        let mapping = Mapping { map: MmapRaw::map_raw(&file)?, lock, boot_id: fs::read_to_string(BOOT_ID)? };
+        let mapping = Mapping { map: MmapRaw::map_raw(&file)?, lock, boot_id };
         let binding = Binding {
             owner: xxh3_64(format!("{cluster}/{node}").as_bytes()),
-            memory: mapping.touch()?,
+            memory: mapping.touch(before)?,
             volume: identify(&data, disk_sequence(&data)),
         };
         Ok(Self { memory: Memory::Mapped(Arc::new(mapping)), binding })
@@ -120,6 +127,20 @@ mod tests {
     #[test]
     fn a_folder_that_is_not_in_memory_is_refused() {
         assert!(prepare_folder(Path::new("/proc/self/seals")).unwrap_err().to_string().contains("tmpfs"));
+    }
+
+    #[test]
+    fn the_shorter_seal_of_an_earlier_release_still_fits() {
+        let folder = TempDir::new_in("/dev/shm").unwrap();
+        let open = || Seal::open(folder.path(), "c", "n", folder.path()).unwrap();
+        let (seal, epoch) = (open(), Some(Default::default()));
+        seal.check(1, true);
+        seal.set(epoch);
+        let Memory::Mapped(mapping) = &seal.memory else { panic!("it is not mapped") };
+        mapping.lock.set_len(std::mem::offset_of!(Words, handovers_memory) as u64).unwrap();
+        mapping.touch(seal.binding.memory).unwrap();
+        drop(seal);
+        assert_eq!(open().check(1, true), epoch);
     }
 
     #[test]

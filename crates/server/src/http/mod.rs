@@ -111,5 +111,9 @@ async fn fault(State(node): State<Arc<Observer>>, Path(fault): Path<String>) -> 
 }
 
 async fn status(State(node): State<Arc<Observer>>, RawQuery(query): RawQuery) -> Json<NodeStatus> {
-    Json(if query.is_some_and(|query| query == "brief") { node.status().brief() } else { node.status() })
+    Json(match query.as_deref() {
+        Some("brief") => node.status().brief(),
+        Some("links") => node.status_with_links().await,
+        _ => node.status(),
+    })
 }
