@@ -1,6 +1,6 @@
 # A shard that was forced to start served slots that it had given away
 
-Status: fixed, but for two shards that both need an unsafe recovery.
+Status: fixed.
 
 ## How it showed
 
@@ -13,14 +13,14 @@ The forced log lacked the move. Only gossip brought it back, and the shard did n
 
 ## Fix
 
-Both commands collect the moves from the other shards, and refuse while one of those does not serve. They give the list to each node, which saves it in a note before it takes the new origin.
+Both commands collect the moves from the other shards, and refuse while most nodes of one are down. They give the list to each node, which saves it in a note before it takes the new origin.
 A leader whose log still owns a slot from before such a move takes no client's request. That is checked on arrival, and no vote depends on it, so it needs no level.
 
-Two shards must not wait for each other. So `--lost-shard` passes over a shard whose disks are all empty, and `unsafe-recover` over one of which a majority has started.
+Two shards must not wait for each other, so the others need not serve. Their nodes then report the moves in their logs too.
 
 ## What remains
 
-A shard that has started and does not serve knows only the moves up to its checkpoints. If no third shard has heard of a later one, `unsafe-recover` misses it. That was not staged.
+If the disks of both ends of a move are missing, and no third shard has heard of it, nobody knows of it. Should the target's disks return after the forced start, both serve the slots until they hear each other.
 
 ## Test
 
@@ -33,4 +33,6 @@ A forced start waits for the other shards. A leader tests one more flag for each
 
 ## Attempts that failed
 
-None was built. Closing the shard as a restore does would have changed votes, and leaders with and without the note could then disagree.
+The first version took only the moves that nodes had applied. A shard that waits after a power cut has applied nothing past its checkpoint.
+
+Closing the shard as a restore does would have changed votes, and leaders with and without the note could then disagree.

@@ -12,7 +12,7 @@ The check compared only the shard of the replaced node. It also passed if nodes 
 
 ## Fix
 
-It compares every shard and the list of shards, and fails if it gets no config from the nodes that are up.
+It compares every shard and the list of shards, and fails if it gets no config from the nodes that are up. Before it says to install the file, it takes in what has changed meanwhile.
 
 ## Test
 

@@ -95,8 +95,8 @@ pub enum Error {
     )]
     FoundersRemain { nodes: String, shard: ShardId },
     #[error(
-        "shard {other} does not serve, and it alone may know of slots that shard {forced} has given it, so nothing was done; \
-         bring shard {other} back first (`skein status` shows what it needs)"
+        "most nodes of shard {other} are down, and it alone may know of slots that shard {forced} has given it, so nothing was done; \
+         bring shard {other} back first, if only on empty disks"
     )]
     MovesUnknown { forced: ShardId, other: ShardId },
     #[error("shard {0} serves, so there is nothing to recover")]

@@ -18,7 +18,8 @@ pub struct UnsafeRecoveryPlan<'a> {
     pub kept: Vec<&'a NodeReport>,
     /// Those that do not answer, or whose data has another origin.
     pub left_out: Vec<&'a NodeReport>,
-    moves: &'a [SlotRange],
+    status: &'a ClusterStatus,
+    shard: ShardId,
 }
 
 impl<'a> UnsafeRecoveryPlan<'a> {
@@ -55,11 +56,7 @@ impl<'a> UnsafeRecoveryPlan<'a> {
         if let Some(learner) = shard.learners.iter().find(is_ahead) {
             return Err(Error::LearnerIsAhead(learner.id.clone()));
         }
-        // Another shard may need the same, so it is enough that it could begin.
-        let moves = moves_known_beside(status, shard.id, |other| {
-            other.nodes.iter().filter(|node| started_status(node).is_ok()).count() > other.nodes.len() / 2
-        })?;
-        Ok(Self { kept, left_out, moves })
+        Ok(Self { kept, left_out, status, shard: shard.id })
     }
 
     /// Whether the best log shows that the shard has had a leader.
@@ -73,23 +70,6 @@ fn started_status(node: &NodeReport) -> Result<&NodeStatus, Error> {
         node: node.id.clone(),
         problem: node.problem.clone().unwrap_or_default(),
     })
-}
-
-fn is_empty(status: &NodeStatus) -> bool {
-    status.log_index == 0 && !status.complete
-}
-
-/// The moves that the shard `forced` must not forget. Only its target may know of one, so every other shard must serve,
-/// unless it `is_excused`.
-fn moves_known_beside(
-    status: &ClusterStatus,
-    forced: ShardId,
-    is_excused: impl Fn(&ShardStatus) -> bool,
-) -> Result<&[SlotRange], Error> {
-    match status.shards.iter().find(|other| other.id != forced && !other.is_serving() && !is_excused(other)) {
-        Some(other) => Err(Error::MovesUnknown { forced, other: other.id }),
-        None => Ok(&status.moved),
-    }
 }
 
 fn random_origin() -> Origin {
@@ -106,12 +86,10 @@ impl RemoteCluster {
         shard: &ShardStatus,
     ) -> Result<bool, Error> {
         let statuses = shard.nodes.iter().map(started_status).collect::<Result<Vec<_>, _>>()?;
-        if !statuses.into_iter().all(is_empty) {
+        if statuses.iter().any(|status| status.log_index > 0 || status.complete) {
             return Ok(false);
         }
-        let moves = moves_known_beside(status, shard.id, |other| {
-            other.nodes.iter().all(|node| started_status(node).is_ok_and(is_empty))
-        })?;
+        let moves = &self.moves_known_beside(status, shard.id)?;
         self.retire_founders(Some(dir), shard.id, &Vec::from_iter(&shard.nodes))?;
         let origin = random_origin().to_string();
         for node in &shard.nodes {
@@ -158,14 +136,15 @@ impl RemoteCluster {
 
     /// Carries out an unsafe recovery. If a replica that is left out has the best copy, commits are lost.
     pub fn unsafe_recover(&self, plan: &UnsafeRecoveryPlan) -> Result<(), Error> {
+        let moves = &self.moves_known_beside(plan.status, plan.shard)?;
         let left_out = self.replica_numbers(&plan.left_out)?;
         // The best log goes first, so that no majority can recover without it.
         let path = format!("/unsafe-recover/{}?without={left_out}", random_origin());
         let Some((best, others)) = plan.kept.split_first() else { return Ok(()) };
         // That node may have restarted on another folder since it reported.
         let log_index = best.status.as_ref().map_or(0, |status| status.log_index);
-        self.force(best, &format!("{path}&log={log_index}"), plan.moves)?;
-        others.iter().try_for_each(|node| self.force(node, &path, plan.moves).map(drop))
+        self.force(best, &format!("{path}&log={log_index}"), moves)?;
+        others.iter().try_for_each(|node| self.force(node, &path, moves).map(drop))
     }
 
     fn force(&self, node: &NodeReport, path: &str, moves: &[SlotRange]) -> Result<String, Error> {

@@ -273,6 +273,7 @@ impl EventLoop {
                 changes.into_iter().for_each(|(waiter, keys)| self.replica.handle_wait(waiter, keys))
             }
             Mail::Alive { asked_us } => self.replica.handle_alive(asked_us),
+            Mail::UnappliedMoves(reply) => _ = reply.send(self.replica.unapplied_moves()),
             Mail::RequireMoves(moves) => self.replica.require_moves(moves),
             Mail::Initialize(origin, reply) => match self.replica.initialize(origin) {
                 Some(origin) => self.initializations.push((origin, reply)),

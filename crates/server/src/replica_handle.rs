@@ -56,6 +56,8 @@ pub(crate) enum Mail {
     Alive {
         asked_us: u64,
     },
+    /// An operator is about to force another shard to start.
+    UnappliedMoves(oneshot::Sender<Vec<SlotRange>>),
     /// An operator is about to force the shard to start, and the cluster knows of these moves.
     RequireMoves(Vec<SlotRange>),
     /// An operator reinitializes a shard whose data is lost. The reply is the origin that the disk has afterwards, once that is saved.

@@ -261,9 +261,12 @@ fn a_forced_shard_that_hears_no_other_does_not_serve_a_slot_that_it_has_given_aw
         fails_saying(&mut force, "bring shard 1 back first");
 
         FORCED.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
-        others(Fault::Restart);
-        cluster.wait_until(|status| status.shards[1].nodes.iter().all(|node| node.is_active()));
-        others(Fault::CutCrossShard);
+        // None of these can recover, so the move is only in their logs.
+        for id in ["s1a", "s1b", "s1c"] {
+            cluster.fault(Fault::Reboot, id);
+            cluster.wait_until_waiting(id);
+            cluster.fault(Fault::Cut, id);
+        }
         FORCED.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
         cluster.wait_until_started();
         eventually("the forced start", || force.output().unwrap().status.success());

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Serialize, Serializer};
 use skein_config::{Address, ClusterId, Config, NodeConfig, Zone};
-use skein_data::{Move, Roster, ShardId, SlotRange};
+use skein_data::{Move, Roster, ShardId, SlotMap, SlotRange};
 use skein_monitoring::{Imbalance, NodeStatus, ShardList};
 use skein_protocol::{NodeId, Role};
 
@@ -33,9 +33,9 @@ pub struct ClusterStatus {
     pub cluster: ClusterId,
     /// Its shards, but for those that have been removed.
     pub shards: Shards<ShardStatus>,
-    /// The ranges of slots that any node knows to have moved.
+    /// The owners of the slots, by the latest move that any node knows of.
     #[serde(skip)]
-    pub(crate) moved: Vec<SlotRange>,
+    pub(crate) map: SlotMap,
     /// The shards that stand out.
     pub imbalance: Imbalance,
     /// What is wrong in its config, or in the credentials that reached it. Each node has its own warnings too.
@@ -170,6 +170,35 @@ impl RemoteCluster {
         Ok(replicas.collect())
     }
 
+    /// The moves that the shard `forced` must not forget. Only its target may know of one, so a majority of every other shard must answer.
+    pub(crate) fn moves_known_beside(
+        &self,
+        status: &ClusterStatus,
+        forced: ShardId,
+    ) -> Result<Vec<SlotRange>, Error> {
+        let mut map = status.map.clone();
+        for other in status.shards.iter().filter(|other| other.id != forced && !other.is_serving()) {
+            let has_started = |node: &&NodeReport| node.status.as_ref().is_some_and(NodeStatus::has_started);
+            let started = Vec::from_iter(other.nodes.iter().filter(has_started));
+            if started.len() <= other.nodes.len() / 2 {
+                return Err(Error::MovesUnknown { forced, other: other.id });
+            }
+            for NodeReport { http, .. } in started {
+                let body = super::http::call(
+                    http,
+                    self.credentials.as_ref(),
+                    hyper::Method::GET,
+                    "/status?moves",
+                    super::TIMEOUT,
+                )?;
+                let told: NodeStatus =
+                    serde_json::from_slice(&body).map_err(|_| Error::NotSkein(http.clone()))?;
+                map = map.with_all(&told.moved_slots);
+            }
+        }
+        Ok(map.moved())
+    }
+
     /// Every server's answer, in order. Only a few shards are asked for the whole map, which grows with each move.
     fn ask_for_statuses(&self, timeout: Duration) -> Result<Vec<Result<bytes::Bytes, Error>>, Error> {
         let step = (self.config.shard_ids().count() / WHOLE_MAPS).max(1);
@@ -244,13 +273,8 @@ impl ClusterStatus {
             shards[usize::from(owner)].slots.push([*slots.start(), *slots.end()]);
         }
         let imbalance = Imbalance::among(shards.iter().filter_map(|shard| shard.leader()?.status.as_ref()));
-        let mut status = Self {
-            cluster: config.cluster,
-            shards,
-            moved: map.moved(),
-            imbalance,
-            warnings: zone_warnings(config),
-        };
+        let mut status =
+            Self { cluster: config.cluster, shards, map, imbalance, warnings: zone_warnings(config) };
         let answers = Vec::from_iter(status.nodes().flat_map(|node| &node.status));
         status.warnings.extend(super::differences::warnings(&answers));
         let leaving = status.latest_list().map(|(_, list)| list.leaving.clone()).unwrap_or_default();

@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use skein_data::{Exported, RosterChange, ShardState, SlotMap, SlotRange, Walk};
+use skein_format::Entry;
 
 use super::Replica;
 use crate::{MoveError, MoveOrder, NodeId, Routing, ScanChunk};
@@ -23,6 +24,16 @@ impl Replica {
     pub fn require_moves(&mut self, moves: Vec<SlotRange>) {
         self.cx.settings.required_moves = moves;
         self.cx.learn_required_moves();
+    }
+
+    /// The moves in the blocks that it has yet to apply. Only a flip that has been decided is logged, so they need not have committed.
+    pub fn unapplied_moves(&self) -> Vec<SlotRange> {
+        let log = self.group.log();
+        let unapplied =
+            self.apply_queue.txn_table().position.index.max(log.base().index) + 1..=log.tail().index;
+        let moved_in = |entry| if let Entry::Slots(state) = entry { Some(state.moved.clone()) } else { None };
+        let last_in = |index| Entry::all_in(log.block(index)).filter_map(moved_in).last();
+        unapplied.rev().find_map(last_in).unwrap_or_default()
     }
 
     /// Starts to give slots to another shard. Unless that fails at once, one [`Event::Moved`](crate::Event::Moved) follows.

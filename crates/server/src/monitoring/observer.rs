@@ -78,6 +78,15 @@ impl Observer {
         }
     }
 
+    /// The node's current status, with all moves that are in its log.
+    pub async fn status_with_moves(&self) -> NodeStatus {
+        let (reply, unapplied) = tokio::sync::oneshot::channel();
+        self.event_loop.post(Mail::UnappliedMoves(reply));
+        let (unapplied, mut status) = (unapplied.await.unwrap_or_default(), self.status());
+        status.moved_slots.extend(unapplied);
+        status
+    }
+
     /// The node's current status.
     pub fn status(&self) -> NodeStatus {
         let report = self.report.lock().clone();
