@@ -113,6 +113,7 @@ async fn fault(State(node): State<Arc<Observer>>, Path(fault): Path<String>) -> 
 async fn status(State(node): State<Arc<Observer>>, RawQuery(query): RawQuery) -> Json<NodeStatus> {
     Json(match query.as_deref() {
         Some("brief") => node.status().brief(),
+        Some("moves") => node.status_with_moves().await,
         Some("links") => node.status_with_links().await,
         _ => node.status(),
     })
