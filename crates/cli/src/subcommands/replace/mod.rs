@@ -15,7 +15,7 @@ use skein_cluster::{
 
 use self::checks::{
     check_before_resuming, check_folder, check_not_promoted, check_other_successors, check_peers, check_zone,
-    learner_state,
+    learner_state, running_config,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -301,6 +301,11 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
 fn take_over(args: &Args, place: NodeId, turn: &Turn) -> anyhow::Result<()> {
     progress::take_over(&RemoteCluster::load(&args.dir)?, place, turn)?;
     if !LocalCluster::is_in(&args.dir) {
+        // Other shards may have changed since the folder was checked.
+        let cluster = RemoteCluster::load(&args.dir)?;
+        if let Some(told) = running_config(&cluster, &cluster.status(TIMEOUT)?, place)? {
+            skein_cluster::record_successors(&args.dir, &told)?;
+        }
         say!(
             "Disable the old server's service, and copy {}/cluster.toml to every server.",
             args.dir.display()
