@@ -94,6 +94,11 @@ pub enum Error {
          that to these servers, restart these nodes, and run the command again"
     )]
     FoundersRemain { nodes: String, shard: ShardId },
+    #[error(
+        "most nodes of shard {other} are down, and it alone may know of slots that shard {forced} has given it, so nothing was done; \
+         bring shard {other} back first, if only on empty disks"
+    )]
+    MovesUnknown { forced: ShardId, other: ShardId },
     #[error("shard {0} serves, so there is nothing to recover")]
     NothingToRecover(ShardId),
     #[error(

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use hyper::Method;
 use skein_config::{Config, Origin};
-use skein_data::ShardId;
+use skein_data::{ShardId, SlotRange};
 use skein_monitoring::NodeStatus;
 use skein_protocol::NodeId;
 
@@ -18,6 +18,8 @@ pub struct UnsafeRecoveryPlan<'a> {
     pub kept: Vec<&'a NodeReport>,
     /// Those that do not answer, or whose data has another origin.
     pub left_out: Vec<&'a NodeReport>,
+    status: &'a ClusterStatus,
+    shard: ShardId,
 }
 
 impl<'a> UnsafeRecoveryPlan<'a> {
@@ -54,7 +56,7 @@ impl<'a> UnsafeRecoveryPlan<'a> {
         if let Some(learner) = shard.learners.iter().find(is_ahead) {
             return Err(Error::LearnerIsAhead(learner.id.clone()));
         }
-        Ok(Self { kept, left_out })
+        Ok(Self { kept, left_out, status, shard: shard.id })
     }
 
     /// Whether the best log shows that the shard has had a leader.
@@ -77,15 +79,21 @@ fn random_origin() -> Origin {
 impl RemoteCluster {
     /// Initializes a shard whose data is all lost, and returns whether it has. It always gets a new origin, so that a disk
     /// which turns up later is not overwritten. `dir` is the cluster's folder.
-    pub fn initialize_again(&self, dir: &Path, shard: &ShardStatus) -> Result<bool, Error> {
+    pub fn initialize_again(
+        &self,
+        dir: &Path,
+        status: &ClusterStatus,
+        shard: &ShardStatus,
+    ) -> Result<bool, Error> {
         let statuses = shard.nodes.iter().map(started_status).collect::<Result<Vec<_>, _>>()?;
         if statuses.iter().any(|status| status.log_index > 0 || status.complete) {
             return Ok(false);
         }
+        let moves = &self.moves_known_beside(status, shard.id)?;
         self.retire_founders(Some(dir), shard.id, &Vec::from_iter(&shard.nodes))?;
         let origin = random_origin().to_string();
         for node in &shard.nodes {
-            if self.post(node, &format!("/reinitialize/{origin}"))? != origin {
+            if self.force(node, &format!("/reinitialize/{origin}"), moves)? != origin {
                 return Ok(false);
             }
         }
@@ -128,14 +136,19 @@ impl RemoteCluster {
 
     /// Carries out an unsafe recovery. If a replica that is left out has the best copy, commits are lost.
     pub fn unsafe_recover(&self, plan: &UnsafeRecoveryPlan) -> Result<(), Error> {
+        let moves = &self.moves_known_beside(plan.status, plan.shard)?;
         let left_out = self.replica_numbers(&plan.left_out)?;
         // The best log goes first, so that no majority can recover without it.
         let path = format!("/unsafe-recover/{}?without={left_out}", random_origin());
         let Some((best, others)) = plan.kept.split_first() else { return Ok(()) };
         // That node may have restarted on another folder since it reported.
         let log_index = best.status.as_ref().map_or(0, |status| status.log_index);
-        self.post(best, &format!("{path}&log={log_index}"))?;
-        others.iter().try_for_each(|node| self.post(node, &path).map(drop))
+        self.force(best, &format!("{path}&log={log_index}"), moves)?;
+        others.iter().try_for_each(|node| self.force(node, &path, moves).map(drop))
+    }
+
+    fn force(&self, node: &NodeReport, path: &str, moves: &[SlotRange]) -> Result<String, Error> {
+        Ok(String::from_utf8_lossy(&self.post_json(&node.http, path, &moves)?).into_owned())
     }
 
     /// The nodes' numbers within their shard, one digit each.

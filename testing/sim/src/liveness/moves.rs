@@ -60,11 +60,14 @@ impl LivenessPhase<'_> {
     /// Finishes adding the new shard and removing this one, which must succeed now. A move that the faults have doomed must end first, so
     /// the time counts anew from then. No move that begins later gets more time by failing.
     pub(super) fn finish_resizing(&mut self, leaver: ShardId, patience_us: u64) -> CheckResult {
-        let mut inherited = moves_under_way(self.world);
+        let owners = |world: &World| Vec::from_iter(true_map(world).runs());
+        let (mut inherited, before) = (moves_under_way(self.world), owners(self.world));
         while !crate::nemesis::resize(self.world, leaver) {
-            let left = &inherited & &moves_under_way(self.world);
-            if left.len() < inherited.len() {
-                (inherited, self.deadline_us) = (left, self.world.now_us() + patience_us);
+            if !inherited.is_empty() && inherited.is_disjoint(&moves_under_way(self.world)) {
+                inherited.clear();
+                if owners(self.world) == before {
+                    self.deadline_us = self.world.now_us() + patience_us;
+                }
             }
             let (is_in_time, map) = (self.world.now_us() < self.deadline_us, self.world.latest_map());
             ensure!(

@@ -207,6 +207,12 @@ impl Workload {
         self.request(rng.pick(&self.mix), home, world, rng)
     }
 
+    /// Some shard whose keys requests can use, and the shard that owns those now.
+    pub fn any_home(&self, world: &World, rng: &mut Rng) -> (ShardId, ShardId) {
+        let home = rng.index(world.settings.slots.shards().into()) as ShardId;
+        (home, world.latest_map().shard_of(&self.key_named(home, "").name))
+    }
+
     /// The shard's key of this name.
     pub fn key_named(&self, shard: ShardId, name: &str) -> Key {
         Key::data(format!("{name}{}", self.shards[usize::from(shard)].tag))

@@ -43,6 +43,8 @@ struct PersistentPhase<'a> {
     nemesis: &'a Nemesis,
     rng: Rng,
     shard: ShardId,
+    /// The workload's keys of this shard lie on that one.
+    home: ShardId,
     /// The replicas with bad disks.
     victims: Vec<NodeId>,
     /// A replica with a healthy disk that has been killed, and stays down.
@@ -57,7 +59,7 @@ struct PersistentPhase<'a> {
 /// Runs the phase on one shard, and then clears the fault.
 pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult {
     let mut rng = Rng::new(world.rng.any());
-    let shard = rng.pick(&Vec::from_iter(world.latest_map().active()));
+    let (home, shard) = nemesis.workload.any_home(world, &mut rng);
     let victims = choose_victims(world, shard, &mut rng);
     if victims.is_empty() {
         return Ok(());
@@ -71,6 +73,7 @@ pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult {
         nemesis,
         rng,
         shard,
+        home,
         victims,
         dead: None,
         killed_us: BTreeMap::new(),
@@ -216,7 +219,7 @@ impl PersistentPhase<'_> {
     /// Makes the victims checkpoint between two writes of the same keys, and their peers after the second. The victims'
     /// replay must then read versions that no peer still has, so damage to those cannot be repaired.
     fn diverge_checkpoints(&mut self) -> CheckResult {
-        let request = self.nemesis.workload.probe(self.shard, true, &mut self.rng);
+        let request = self.nemesis.workload.probe(self.home, true, &mut self.rng);
         for are_victims in [true, false] {
             self.submit_until_done(&request)?;
             self.world.run_until(self.world.now_us() + self.world.settings.timing.election_us)?;
@@ -286,7 +289,7 @@ impl PersistentPhase<'_> {
         loop {
             if traffic != Traffic::None {
                 let request =
-                    self.nemesis.workload.probe(self.shard, traffic == Traffic::Writes, &mut self.rng);
+                    self.nemesis.workload.probe(self.home, traffic == Traffic::Writes, &mut self.rng);
                 self.submit_until_done(&request)?;
             }
             if self.world.now_us() >= until_us {

@@ -207,7 +207,10 @@ fn a_token_is_kept_from_its_commit_although_a_sample_was_due_at_its_turn() -> Te
     const SAMPLE_MS: u64 = KEEP_MS / 16;
     const PAUSE_MS: u64 = 400;
     for early_ms in 0..6 {
-        let mut shard = Shard::new()?;
+        let mut settings = Settings { keep_tokens_ms: KEEP_MS, ..settings(1) };
+        // So that only requests read the time.
+        settings.timing.active_expiry_us = 60_000_000;
+        let mut shard = Shard(TestCluster::new(settings)?);
         shard.run(1_400)?;
         let due_ms = shard.now_ms() + SAMPLE_MS;
         shard.hold(60_000)?;

@@ -13,17 +13,19 @@ pub(super) fn check(
 ) -> CheckResult {
     // A collection's commands need a server, so here it only has to exist.
     let (mut rows, mut keys) = (Records::new(), BTreeMap::<Blob, Option<Blob>>::new());
-    let mut saved_tokens = Vec::new();
+    let (mut saved_tokens, mut last_savers) = (Vec::new(), BTreeMap::new());
     for parts in all.chunk_by(|one, next| one.1.timestamp == next.1.timestamp) {
         if parts.iter().any(|(_, change)| change.flushes) {
             rows.write(vec![(Key::all(), None)]);
             keys.clear();
         }
-        for (_, change) in parts {
+        for (shard, change) in parts {
             for (key, row) in change.rows() {
                 let record = row.after(rows.get(&key), change.timestamp);
-                let token = record.as_ref().filter(|_| key.space == Space::Token);
-                saved_tokens.extend(token.map(|it| (key.clone(), it.value.clone())));
+                if let Some(token) = record.as_ref().filter(|_| key.space == Space::Token) {
+                    saved_tokens.push((key.clone(), token.value.clone()));
+                    last_savers.insert(key.clone(), *shard);
+                }
                 rows.write(vec![(key, record)]);
             }
             change.edits.iter().for_each(|edit| apply(&mut keys, edit.key.clone(), &edit.op));
@@ -33,10 +35,9 @@ pub(super) fn check(
     let mut kept = Vec::new();
     for &(shard, store) in stores {
         let floor_ms = token_floors_ms.get(&shard).copied();
-        let (forgotten, rest): (Records, Records) = store
-            .clone()
-            .into_iter()
-            .partition(|(key, it)| key.space == Space::Token && it.deadline_ms < floor_ms);
+        let (forgotten, rest): (Records, Records) = store.clone().into_iter().partition(|(key, it)| {
+            key.space == Space::Token && it.deadline_ms < floor_ms && last_savers.get(key) != Some(&shard)
+        });
         for token in forgotten.into_iter().map(|(key, record)| (key, record.value)) {
             ensure!(saved_tokens.contains(&token), Invariant::Changes, "no row makes {token:?}");
         }
