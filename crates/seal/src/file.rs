@@ -166,7 +166,6 @@ mod tests {
     }
 
     #[test]
-<<<<<<< HEAD
     fn a_user_who_takes_the_usual_name_first_costs_no_seal() {
         let shared = TempDir::new_in("/dev/shm").unwrap();
         let usual = own_folder_in(shared.path());
@@ -192,7 +191,9 @@ mod tests {
                 [is_safe; 2]
             );
         }
-=======
+    }
+
+    #[test]
     fn the_shorter_seal_of_an_earlier_release_still_fits() {
         let folder = TempDir::new_in("/dev/shm").unwrap();
         let open = || Seal::open(folder.path(), "c", "n", folder.path()).unwrap();
@@ -204,7 +205,6 @@ mod tests {
         mapping.touch(seal.binding.memory).unwrap();
         drop(seal);
         assert_eq!(open().check(1, true), epoch);
->>>>>>> stops
     }
 
     #[test]
