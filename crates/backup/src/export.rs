@@ -8,7 +8,7 @@ use skein_data::{
     Glob, HashOp, Key, ListOp, Op, Output, Part, RangeQuery, Record, Records, SetOp, SortedSetOp, Space,
     Span, Step, StreamContents, StreamId, StreamOp, TokenWindow, Value, ValueType, Verdict, certify,
 };
-use skein_import::json::write_key;
+use skein_import::json::Export;
 use skein_rdb::Element;
 
 use crate::archive::RunId;
@@ -24,7 +24,7 @@ const ELEMENTS_AT_ONCE: u32 = 1_024;
 pub async fn export(
     cluster: &RemoteCluster,
     pattern: Option<&Glob>,
-    mut out: impl Write,
+    out: impl Write,
     progress: Progress,
 ) -> Result<()> {
     let folder = tempfile::Builder::new().prefix("skein-export").tempdir();
@@ -35,6 +35,7 @@ pub async fn export(
     let replay = Replay::new(&place, &chain, Cut { last: chain.last, until_ms: None }, &progress).await?;
     // The collections of one slot, with their pages.
     let (mut collections, mut last_slot) = (Records::new(), 0);
+    let mut out = Export::new(out);
     for &piece in &replay.pieces {
         let mut rows = PieceRows::new(replay.clone(), piece);
         while let Some(batch) = rows.next().await? {
@@ -51,7 +52,7 @@ pub async fn export(
                 }
                 match record.string().filter(|_| key.space == Space::Data) {
                     Some(value) => {
-                        write_key(&mut out, &key.name, [Element::String(value.clone())], deadline(&record))?
+                        out.write_key(&key.name, [Element::String(value.clone())], deadline(&record))?
                     }
                     None => _ = collections.insert(key, record),
                 }
@@ -59,18 +60,18 @@ pub async fn export(
         }
     }
     write_collections(&collections, &mut out)?;
-    Ok(out.flush()?)
+    Ok(out.finish()?)
 }
 
 fn deadline(record: &Record) -> Option<i64> {
     record.deadline_ms.map(|ms| ms.try_into().unwrap_or(i64::MAX))
 }
 
-fn write_collections(records: &Records, out: &mut impl Write) -> Result<()> {
+fn write_collections(records: &Records, out: &mut Export<impl Write>) -> Result<()> {
     for (key, record) in records.iter().filter(|(key, _)| key.space == Space::Data) {
         let elements =
             Collection { key, records }.elements(record).with_context(|| format!("cannot read {key:?}"))?;
-        write_key(&mut *out, &key.name, elements, deadline(record))?;
+        out.write_key(&key.name, elements, deadline(record))?;
     }
     Ok(())
 }
