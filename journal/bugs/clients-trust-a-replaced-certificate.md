@@ -17,6 +17,9 @@ The list follows the certificate inside the field `ca`, since earlier releases r
 
 For other clients the folder has `crl.pem`. A CRL lists serial numbers, so it lacks a certificate whose file was no longer in the folder. OpenSSL accepts it only from an authority that may sign CRLs, which an older one may after `skein issue-cert --all`.
 
+A model testing the first fix found two gaps. While the authority changed, `crl.pem` and `browser-ca.pem` lost the old authority too early; they now keep it for as long as `ca.pem` does. And spares' keys were never revoked; `--all` followed by
+`--retire-old` now does that. Replacing a server that began as a spare still leaves its spare's key valid until then.
+
 Replaced servers are kept out of the nodes' `revoked.txt`. A learner still needs its predecessor after the folder has promoted it, and an old server must be able to hear that it has been replaced.
 
 A client cannot learn this from the cluster, because the first server that it meets may be the false one. So it is protected only once it has its new file.

@@ -12,14 +12,16 @@ A leader runs a stale script again by itself. It knows nothing of the subscriber
 
 ## Fix
 
-A run that has used a count is not offered to the leader. If the leader's own run reaches such a call on another branch, it gives up, and the client's node runs the script again.
-Sending the counts with the script would have needed a new format, and would still miss a channel whose name depends on the data.
+From level 3, the client's node sends the counts that its run has used along with the script. A leader whose own run needs another count gives up, and the client's node runs the script again.
+Below level 3 such a run is not offered to the leader, which might be of an earlier release.
+
+The first fix never offered it. A model testing that with 500 clients got about 200 commits and 1,250 refusals, where 0.2.0 had 22,491 and none.
 
 ## Test
 
-`only_the_clients_node_runs_a_script_that_uses_a_count` in `crates/commands/tests/session/channels.rs`.
+`a_leader_uses_the_counts_of_the_clients_node_or_gives_up` in `crates/commands/tests/session/channels.rs`.
 
 ## Cost
 
-Under contention such a script takes a round for each commit. In the case above, on a busy machine, a debug build committed 230 a second at the leader, where a release build of 0.2.0 had committed 3,060. None was refused.
+Until the upgrade is finalized, or if its channel's name changes with the data, a contended script that uses the count takes a round for each commit, and a crowd of them is mostly refused.
 A script that calls `PUBLISH` as a statement, and so drops its reply, is not affected.

@@ -61,7 +61,7 @@ impl Block {
         if self.error.is_some() {
             return;
         }
-        let words = Box::from_iter([name.as_bytes()].iter().chain(args).map(|word| Blob::new(word)));
+        let words = copy_words(name, args);
         self.deferred_bytes += size_of_words(&words);
         self.deferred.push_back(words);
         if self.len() > MAX_STEPS || self.deferred_bytes > MAX_PENDING_BYTES {
@@ -165,7 +165,11 @@ impl Block {
     }
 }
 
-fn size_of_words(words: &[Blob]) -> usize {
+pub(crate) fn copy_words(name: &str, args: Args) -> Box<[Blob]> {
+    [name.as_bytes()].iter().chain(args).map(|word| Blob::new(word)).collect()
+}
+
+pub(crate) fn size_of_words(words: &[Blob]) -> usize {
     size_of_val(words) + words.iter().map(|word| word.len()).sum::<usize>()
 }
 

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use skein_data::{Blob, ShardId, TokenUse, parse_integer};
 
-use crate::block::Block;
+use crate::block::{Block, copy_words, size_of_words};
 use crate::error::{Error, ProtocolError};
 use crate::family::channels::{self, Change, Effect};
 use crate::family::cluster::Topology;
@@ -45,6 +45,8 @@ pub(crate) enum Work {
     /// Have the node look up the shards' leaders, then reply with the slot map in this format.
     Topology(Topology),
     Inquiry(Box<Inquiry>),
+    /// Have the interpreter [answer](Interpreter::answer_local) the command with these words.
+    Local(Box<[Blob]>),
     /// Send this reply, and close the connection.
     Quit(Encoded),
     /// Close the connection without a reply.
@@ -61,6 +63,7 @@ impl Work {
                 Self::Reply(text) | Self::Unwatch(text) | Self::Quit(text) => text.len(),
                 Self::Run(plan, format) => size_of::<Plan>() + plan.size_bytes() + format.size_bytes(),
                 Self::Inquiry(inquiry) => inquiry.size_bytes,
+                Self::Local(words) => size_of_words(words),
                 Self::Subscribe(change) => change.size_bytes(),
                 Self::FailWatch(_) | Self::Topology(_) | Self::Drop => 0,
             }
@@ -84,6 +87,8 @@ pub(crate) struct Tag {
 /// What must have happened before a command may be interpreted. An `ASYNC` unit does not wait for the pipeline.
 #[derive(Clone, Copy)]
 pub(crate) enum Turn {
+    /// Nothing, except that it is [prepared](Interpreter::prepare).
+    Now,
     /// The pipeline has answered all that came before it.
     InOrder,
     /// So have the `ASYNC` units.
@@ -185,10 +190,12 @@ impl Interpreter {
 
     /// What `command` must wait for, if it comes next.
     #[inline]
-    pub fn turn_of(&self, command: &Command) -> Option<Turn> {
+    pub fn turn_of(&self, command: &Command, args: Args) -> Option<Turn> {
         match (command.uses, &self.block, command.action) {
             (Uses::Login, ..) => Some(Turn::Alone),
-            (Uses::State, None, _) => Some(Turn::InOrder),
+            (Uses::EarlyState, ..) if scripts::acts_at_once(command.name, args) => Some(Turn::Now),
+            (Uses::EarlyState, None, _) => Some(Turn::InOrder),
+            (Uses::State, None, _) if self.is_async() => Some(Turn::Now),
             (_, Some(block), Action::Control(Control::Exec)) => block.first_deferred().map(|_| Turn::OfBlock),
             _ => None,
         }
@@ -201,9 +208,6 @@ impl Interpreter {
 
     /// Plans the commands that the open block has deferred. Returns false if the budget runs out first.
     pub fn plan_deferred(&mut self, node: &dyn NodeInfo, budget_bytes: &mut isize) -> bool {
-        fn raw(words: &[Blob]) -> RawCommand<'_> {
-            RawCommand { words: words.iter().map(|word| &word[..]).collect(), oversized: None }
-        }
         while let Some(words) = self.block.as_ref().and_then(Block::first_deferred) {
             if !self.client.prepare(&raw(words).words, node, budget_bytes) {
                 return false;
@@ -215,9 +219,29 @@ impl Interpreter {
                 &raw.words[1..],
                 node,
             );
+            // The block may have refused it unrun.
+            self.client.channel_list = None;
             *budget_bytes -= (raw.work_bytes() + self.take_formatting_bytes()) as isize;
         }
         true
+    }
+
+    /// The reply to a [`Work::Local`], unless the budget runs out first.
+    pub fn answer_local(
+        &mut self,
+        words: &[Blob],
+        node: &dyn NodeInfo,
+        budget_bytes: &mut isize,
+    ) -> Option<Encoded> {
+        let Some(Action::Local(local)) = table::find(&words[0]).map(|command| command.action) else {
+            unreachable!("it was queued as a local command")
+        };
+        let words = raw(words).words;
+        self.prepare(&words, node, budget_bytes).then(|| {
+            let reply = answer(local, &mut self.client, &words[1..], node, &mut self.written_bytes);
+            *budget_bytes -= self.take_formatting_bytes() as isize;
+            reply.map_or_else(|error| encode_error(&error), Encoded::from)
+        })
     }
 
     /// The work of the replies that it has formatted since the last call.
@@ -323,7 +347,9 @@ impl Interpreter {
         }
         Error::unless_active(command.since, node.level())?;
         if let Some(block) = self.block.as_mut().filter(|_| is_queued(command.action)) {
-            if command.uses == Uses::Nothing && block.first_deferred().is_none() {
+            if (command.uses == Uses::Nothing || scripts::acts_at_once(command.name, args))
+                && block.first_deferred().is_none()
+            {
                 self.queue(command, args, node);
             } else {
                 block.defer(command.name, args);
@@ -358,6 +384,9 @@ impl Interpreter {
                 None => {
                     match Inquiry::parse(command.name, args, &self.client)?.filter(|_| self.tag.is_none()) {
                         Some(inquiry) => Work::Inquiry(Box::new(inquiry)),
+                        None if command.uses == Uses::State && !self.is_async() => {
+                            Work::Local(copy_words(command.name, args))
+                        }
                         None => Work::Reply(
                             answer(local, &mut self.client, args, node, &mut self.written_bytes)?.into(),
                         ),
@@ -511,6 +540,10 @@ impl Interpreter {
             },
         })
     }
+}
+
+fn raw(words: &[Blob]) -> RawCommand<'_> {
+    RawCommand { words: words.iter().map(|word| &word[..]).collect(), oversized: None }
 }
 
 /// Whether such a command becomes part of an open block. The others steer it.

@@ -13,6 +13,10 @@ use crate::{Error, PeerIdentity, files};
 /// Begins the list in a user's credentials. It follows the authority's certificate there, where any reader of PEM passes over it.
 const HEADING: &str = "# Certificates that end before these Unix times have been replaced.\n";
 
+/// The subject of a spare's certificate. It has no identity, so one line stands for all spares.
+pub(crate) const SPARE: &str = "Skein spare";
+const ALL_SPARES: &str = "spares";
+
 #[derive(Default)]
 pub(crate) struct Revoked(BTreeMap<String, i64>);
 
@@ -66,6 +70,10 @@ impl Revoked {
         self.add(identity, i64::MAX);
     }
 
+    pub fn add_spares(&mut self, end_s: i64) {
+        self.add_named(ALL_SPARES.to_owned(), end_s);
+    }
+
     pub fn remove(&mut self, identity: PeerIdentity) {
         self.0.remove(&identity.name());
     }
@@ -82,6 +90,11 @@ impl Revoked {
 
     pub fn covers(&self, certificate: &X509Certificate) -> bool {
         let end_s = certificate.validity().not_after.timestamp();
+        if self.0.get(ALL_SPARES).is_some_and(|&least_s| end_s < least_s)
+            && certificate.subject().to_string().ends_with(SPARE)
+        {
+            return true;
+        }
         let names = certificate.subject_alternative_name().ok().flatten();
         names.iter().flat_map(|names| &names.value.general_names).any(|name| {
             matches!(name, GeneralName::DNSName(name) if self.0.get(*name).is_some_and(|&least_s| end_s < least_s))

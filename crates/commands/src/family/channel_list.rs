@@ -12,6 +12,7 @@ use crate::{Args, NodeInfo};
 
 /// The channels of one instant, on their way through the filter.
 pub(crate) struct ChannelList {
+    args: Box<[Blob]>,
     filter: Result<Glob, Error>,
     names: Vec<Blob>,
     /// The first `passed` names are those of the first `tried` that match.
@@ -30,7 +31,17 @@ impl ChannelList {
         };
         let filter = pattern(filter.first().copied().unwrap_or(b"*")).map(|it| Glob::new(&it));
         let names = node.subscribers().map(|all| all.names(kind)).unwrap_or_default();
-        Some(Self { filter, names, tried: 0, passed: 0 })
+        Some(Self {
+            args: args.iter().map(|word| Blob::new(word)).collect(),
+            filter,
+            names,
+            tried: 0,
+            passed: 0,
+        })
+    }
+
+    pub fn is_for(&self, args: Args) -> bool {
+        self.args.iter().map(|word| &word[..]).eq(args.iter().copied())
     }
 
     pub fn size_bytes(&self) -> usize {

@@ -80,7 +80,9 @@ impl Client {
         if *budget_bytes < AMPLE_BUDGET_BYTES && scripts::may_compile_long(words) {
             *budget_bytes = 0.min(*budget_bytes);
         }
-        if self.channel_list.is_none() && is(words[0], "PUBSUB") && self.login != Login::Awaited {
+        // An `ASYNC` command may overtake the one for which a list was begun.
+        let has_list = self.channel_list.as_ref().is_some_and(|list| list.is_for(&words[1..]));
+        if !has_list && is(words[0], "PUBSUB") && self.login != Login::Awaited {
             self.channel_list = channel_list::ChannelList::begin(&words[1..], node).map(Box::new);
         }
         self.channel_list.as_mut().is_none_or(|list| list.filter(budget_bytes)) && *budget_bytes > 0

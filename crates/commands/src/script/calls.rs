@@ -4,6 +4,7 @@ use skein_data::script::{Eval, Recorder};
 use skein_data::{Output, Step};
 use skein_lua::{Host, Stop};
 
+use super::counts::Counts;
 use super::position::call_position;
 use crate::Args;
 use crate::error::{Error, quote};
@@ -36,10 +37,7 @@ pub(super) struct Calls<'r, 'a> {
     plan: Plan,
     outputs: Vec<(u32, Output)>,
     pub has_read_time: bool,
-    /// It has seen the reply to a `PUBLISH`.
-    pub has_counted: bool,
-    /// The work that it may yet spend on counting subscribers.
-    pub counting_bytes: isize,
+    counts: &'r mut Counts,
     /// A call would have gone otherwise at a higher level.
     pub lacks_level: bool,
     /// The error that has stopped the script.
@@ -98,7 +96,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         recorder: &'r mut Recorder<'a>,
         clock: &'r mut OneClock<'a>,
         unix_us: u64,
-        counting_bytes: isize,
+        counts: &'r mut Counts,
     ) -> Self {
         let (plan, outputs) = (Plan::for_block(0), Vec::new());
         Self {
@@ -114,8 +112,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             plan,
             outputs,
             has_read_time: false,
-            has_counted: false,
-            counting_bytes,
+            counts,
             lacks_level: false,
             fatal: None,
         }
@@ -126,7 +123,13 @@ impl<'r, 'a> Calls<'r, 'a> {
         match (command.action, command.scope, command.name) {
             (Action::Data(planner), Scope::Anywhere | Scope::InBlock, _) => self.run(planner, args, out)?,
             (Action::Publish(kind), ..) => {
-                let receivers = if self.is_statement { 0 } else { self.count_receivers(args[0], kind)? };
+                let receivers = if self.is_statement {
+                    0
+                } else {
+                    self.counts
+                        .get(self.recorder.source(), name(args[0])?, kind == Kind::Sharded)
+                        .ok_or(Error::ScriptTooLong)?
+                };
                 self.run(|plan, args| publish(plan, kind, args, receivers), args, out)?
             }
             (Action::Procedure(parse), ..) => {
@@ -145,16 +148,6 @@ impl<'r, 'a> Calls<'r, 'a> {
             _ => return Err(Error::Invalid("This Redis command is not allowed from script")),
         }
         Ok(())
-    }
-
-    fn count_receivers(&mut self, channel: &[u8], kind: Kind) -> Result<u32, Error> {
-        self.has_counted = true;
-        let count = self.recorder.source().receivers(
-            &name(channel)?,
-            kind == Kind::Sharded,
-            &mut self.counting_bytes,
-        );
-        count.ok_or(Error::ScriptTooLong)
     }
 
     fn admit<'w>(&self, words: Args<'w>) -> Result<(&'static Command, Args<'w>), Error> {

@@ -344,6 +344,11 @@ impl Session {
             {
                 return None;
             }
+            if let Some(work) = self.pipeline.first_work()
+                && let Work::Local(words) = work
+            {
+                *work = Work::Reply(self.interpreter.answer_local(words, node, budget_bytes)?);
+            }
             let waiting = self.pipeline.len();
             if let Some(request) = self.pipeline.advance(node, &mut self.output) {
                 let id = self.issue_id();
@@ -520,6 +525,7 @@ impl Session {
                     Work::FailWatch(error) => _ = out.tag(tag.id).error(&error),
                     Work::Topology(_)
                     | Work::Inquiry(_)
+                    | Work::Local(_)
                     | Work::Subscribe(_)
                     | Work::Quit(_)
                     | Work::Drop => {

@@ -243,11 +243,11 @@ impl Pipeline {
                     }
                 }
                 Work::Subscribe(change) => {
-                    let enter = || node.subscribers().cloned().unwrap_or_default().enter(change.client);
-                    self.subscriber.get_or_insert_with(enter);
+                    self.subscriber.get_or_insert_with(|| change.enter(node));
                     return Some(self.start(node));
                 }
                 Work::Topology(_) => return Some(self.start(node)),
+                Work::Local(_) => return None,
                 Work::Inquiry(inquiry) => {
                     self.running = 1;
                     return Some(Request::Survey(inquiry.survey.clone()));
@@ -355,6 +355,10 @@ impl Pipeline {
     pub fn end_wait(&mut self, stamp_us: u64) {
         self.running = 0;
         self.queue[0].stamp_us = stamp_us;
+    }
+
+    pub fn first_work(&mut self) -> Option<&mut Work> {
+        self.queue.front_mut().map(|entry| &mut entry.work)
     }
 
     pub fn first_command(&self) -> &'static str {

@@ -1,6 +1,6 @@
 //! Takes units from the input, as far ahead of their execution as is safe.
 //!
-//! A command that uses the state of the connection or the node stays in the input until its [`Turn`], and so does all that follows it.
+//! A command that bears on how later ones are read stays in the input until its [`Turn`], and so does all that follows it.
 
 use super::{Phase, Session};
 use crate::NodeInfo;
@@ -28,7 +28,9 @@ impl Session {
                     }
                     let command = raw.words.first().and_then(|name| table::find(name));
                     self.awaited_turn = match self.awaited_turn {
-                        None => command.and_then(|command| self.interpreter.turn_of(command)),
+                        None => {
+                            command.and_then(|command| self.interpreter.turn_of(command, &raw.words[1..]))
+                        }
                         reached => {
                             reached.filter(|_| !self.interpreter.prepare(&raw.words, node, budget_bytes))
                         }
@@ -57,6 +59,7 @@ impl Session {
     fn reach(&mut self, turn: Turn, node: &dyn NodeInfo, budget_bytes: &mut isize) -> bool {
         let is_first = self.pipeline.len() == 0 || self.interpreter.is_async();
         match turn {
+            Turn::Now => true,
             Turn::InOrder => is_first,
             Turn::Alone => is_first && self.async_units.is_empty(),
             Turn::OfBlock => is_first && self.interpreter.plan_deferred(node, budget_bytes),

@@ -7,12 +7,17 @@ use skein_data::{Blob, Publication};
 use super::pipeline::Pipeline;
 use super::watches::Watches;
 use super::{Phase, RequestId, Session};
+use crate::NodeInfo;
 use crate::error::Error;
 use crate::family::channels::{Change, Effect, write_message};
 use crate::resp::{Protocol, Writer};
 use crate::subscribers::Subscriber;
 
 impl Change {
+    pub(super) fn enter(&self, node: &dyn NodeInfo) -> Subscriber {
+        node.subscribers().cloned().unwrap_or_default().enter(self.client)
+    }
+
     pub(super) fn remove_from(&self, subscriber: &mut Option<Subscriber>, watches: &mut Watches) {
         match self.effect {
             Effect::Add => {}

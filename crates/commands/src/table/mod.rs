@@ -69,8 +69,10 @@ pub(crate) enum Scope {
 pub(crate) enum Uses {
     /// So it can be interpreted long before it runs.
     Nothing,
-    /// It reads or changes the state of the node or the connection.
+    /// It reads or changes the state of the node or the connection, and so runs at the front of the pipeline.
     State,
+    /// The same for state that later commands use as they are read: subscriptions and scripts.
+    EarlyState,
     /// It may change the login or the protocol, on which all other work of the connection rests.
     Login,
 }
@@ -135,7 +137,8 @@ impl Command {
             since: Level::FIRST,
             scope: Scope::Anywhere,
             uses: match action {
-                Action::Local(_) | Action::Subscribe(_) | Action::Unsubscribe(_) => Uses::State,
+                Action::Local(_) => Uses::State,
+                Action::Subscribe(_) | Action::Unsubscribe(_) => Uses::EarlyState,
                 _ => Uses::Nothing,
             },
             action,
@@ -421,7 +424,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             script("evalsha", true, false, "Runs a script that this node knows by its SHA-1."),
             script("eval_ro", false, true, "Runs a Lua script that may not write."),
             script("evalsha_ro", true, true, "Runs a known script that may not write."),
-            local("script", -2, scripts::script, "Loads, finds or forgets this node's scripts.").for_readers(),
+            local("script", -2, scripts::script, "Loads, finds or forgets this node's scripts.").for_readers().uses(Uses::EarlyState),
         ]),
         ("connection", &[
             control("async", -2, Async, "Lets the next command or transaction be answered out of order."),

@@ -3,7 +3,7 @@
 use skein_commands::script::{Execution, Next, ScriptHost, rerun};
 use skein_commands::{Request, Session};
 use skein_data::script::Source;
-use skein_data::{Key, Record, ShardTime, SlotMap};
+use skein_data::{Key, Op, Record, ShardTime, SlotMap};
 
 use crate::memory::Memory;
 use crate::turns::{ask, send};
@@ -50,7 +50,7 @@ fn a_script_that_counts_many_receivers_runs_in_the_background() {
     let _subscriber = subscriber(memory, "PSUBSCRIBE", patterns());
     let script = |sum: &str| {
         format!(
-            "EVAL \"local n = 0 for i = 1, 100 do {sum} redis.call('PUBLISH', '999', 'm') end return n\" 0"
+            "EVAL \"local n = 0 for i = 1, 100 do {sum} redis.call('PUBLISH', '999:' .. i, 'm') end return n\" 0"
         )
     };
     assert!(matches!(measure(memory, &script("n = n +")), (sum, _, true) if sum == ":300 "));
@@ -71,6 +71,15 @@ fn listing_channels_is_spread_over_turns_and_has_a_limit() {
             "{turns}"
         );
     }
+    assert!(
+        measure(memory, "MULTI ; ONCE t SENT 0 ; PUBSUB CHANNELS x ; EXEC ; PUBSUB NUMPAT")
+            .0
+            .ends_with(" :0 ")
+    );
+    let session = &mut Session::new(3);
+    send(session, "PUBSUB CHANNELS x");
+    assert_eq!(session.poll_request_within(memory, &mut { BUDGET_BYTES }), None);
+    assert_eq!(ask(memory, session, "ASYNC 1 ; PUBSUB NUMPAT"), "*2 :1 :0 *0");
     assert!(measure(memory, "PUBSUB CHANNELS").0.contains("the limit is 32 MiB"));
     assert!(
         measure(memory, "SELECT 1 ; PUBSUB CHANNELS *1234 ; SELECT 0 ; PUBSUB NUMPAT").0.ends_with("+OK :0 ")
@@ -95,7 +104,7 @@ impl Source for Leader {
 }
 
 #[test]
-fn only_the_clients_node_runs_a_script_that_uses_a_count() {
+fn a_leader_uses_the_counts_of_the_clients_node_or_gives_up() {
     let (mut memory, mut session) = (Memory::default(), Session::new(1));
     ask(&mut memory, &mut session, "SET a 5");
     memory.guesses = Some(memory.records.clone());
@@ -105,6 +114,12 @@ fn only_the_clients_node_runs_a_script_that_uses_a_count() {
     assert!(rerun(&program, &Leader(Memory::default()), 0, u64::MAX).steps.is_none());
 
     memory.guesses = Some(Default::default());
+    let _subscriber = subscriber(&mut memory, "SUBSCRIBE", ["a".to_owned()].into_iter());
     let next = Execution::new((*program).clone(), &memory).run(&memory, &mut 0);
-    assert!(matches!(next, Next::Commit(attempt) if attempt.program.is_none()));
+    let Next::Commit(attempt) = next else { panic!() };
+    let steps = rerun(&attempt.program.unwrap(), &Leader(Memory::default()), 0, u64::MAX).steps.unwrap();
+    let counts = steps
+        .iter()
+        .filter_map(|step| if let Op::Publish(it) = &step.op { Some(it.receivers) } else { None });
+    assert!(counts.eq([1]));
 }

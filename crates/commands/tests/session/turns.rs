@@ -123,9 +123,8 @@ fn a_block_uses_the_nodes_state_at_exec_and_in_order() {
     const SHA1: &str = "e0e1f9fabfc9d4800c877a703b823ac0578ff8db";
     let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
     for end in ["DISCARD", "RESET", "NOSUCH ; EXEC"] {
-        let pipeline =
-            format!("SCRIPT LOAD \"return 1\" ; MULTI ; SCRIPT FLUSH ; {end} ; SCRIPT EXISTS {SHA1}");
-        assert!(ask(memory, session, &pipeline).ends_with("*1 :1"), "{end}");
+        let pipeline = format!("SCRIPT FLUSH ; MULTI ; SCRIPT LOAD \"return 1\" ; {end} ; EVALSHA {SHA1} 0");
+        assert!(ask(memory, session, &pipeline).ends_with(" :1"), "only scripts are loaded at once");
     }
     let block = format!(
         "INCR a ; SCRIPT FLUSH ; SCRIPT EXISTS {SHA1} ; SCRIPT LOAD \"return 1\" ; EVALSHA {SHA1} 0 ; PING ; INCR a"
@@ -150,4 +149,21 @@ fn a_connection_is_listed_as_it_is_and_not_as_it_will_be() {
             assert!(row.contains(field), "{later}: {row}");
         }
     }
+}
+
+#[test]
+fn a_local_command_that_waits_holds_up_no_async_unit() {
+    for local in ["SCRIPT LOAD \"return 1\"", "CLIENT ID", "CLIENT LIST", "INFO server", "PUBSUB CHANNELS"] {
+        let (memory, session) = (&Memory::default(), &mut Session::new(1));
+        start(memory, session, "BLPOP jobs 0");
+        send(session, &format!("{local} ; ASYNC 7 ; RPUSH jobs x"));
+        assert!(session.poll_request(memory).is_some(), "{local}");
+    }
+}
+
+#[test]
+fn loading_scripts_does_not_split_a_pipelines_transaction() {
+    let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+    ask(memory, session, &["SCRIPT LOAD \"return 1\" ; INCR a"; 20].join(" ; "));
+    assert_eq!(memory.transactions, 1);
 }

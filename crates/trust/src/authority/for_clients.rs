@@ -11,8 +11,9 @@ use rcgen::{
     CertificateRevocationListParams, CidrSubnet, ExtendedKeyUsagePurpose, GeneralSubtree, Issuer,
     KeyIdMethod, KeyPair, NameConstraints, RevokedCertParams, SerialNumber,
 };
+use x509_parser::pem::Pem;
 
-use super::{Authority, KEY, NEXT_KEY, name_of, own_params, read_key};
+use super::{Authority, KEY, NEXT_KEY, end_of, name_of, own_params, read_key};
 use crate::credentials::CredentialsFile;
 use crate::revoked::Revoked;
 use crate::{Error, PeerIdentity, expiry, files, identity};
@@ -71,7 +72,36 @@ impl Authority {
         }
         let files =
             [(CRL, lists), (BROWSER_CA, for_browsers)].into_iter().filter(|(_, text)| !text.is_empty());
-        { files }.try_for_each(|(name, text)| files::write(&self.dir.join(name), &text))
+        { files }.try_for_each(|(name, text)| self.renew_blocks(name, text))
+    }
+
+    /// Writes a file that has a PEM block for each authority. One that is still in `ca.pem`, and whose key is gone, keeps its old block.
+    fn renew_blocks(&self, name: &str, mut text: String) -> Result<(), Error> {
+        let (path, ca) = (self.dir.join(name), files::read(&self.ca_path())?);
+        let old = files::read_if_any(&path)?;
+        for issuer in expiry::read_each(&ca, |it| it.subject().as_raw().to_vec()) {
+            let names_it = |pem: &String| {
+                Pem::iter_from_buffer(pem.as_bytes())
+                    .flatten()
+                    .any(|block| block.contents.windows(issuer.len()).any(|bytes| bytes == issuer))
+            };
+            if !names_it(&text) {
+                text.extend(
+                    old.split("-----BEGIN").skip(1).map(|rest| format!("-----BEGIN{rest}")).find(names_it),
+                );
+            }
+        }
+        files::write(&path, &text)
+    }
+
+    /// Revokes the spares' certificates from before those that are in the folder.
+    pub(super) fn retire_earlier_spares(&self) -> Result<(), Error> {
+        let (path, spares) = (self.dir.join(RETIRED), self.spares());
+        let ends = spares.iter().map(|host| end_of(&self.keys_dir().join(files::of_spare(host))));
+        let Some(end_s) = ends.collect::<Result<Vec<_>, _>>()?.into_iter().min() else { return Ok(()) };
+        let mut retired = Revoked::load(&path)?;
+        retired.add_spares(end_s);
+        retired.save(&path)
     }
 
     pub(super) fn revoked_for_clients(&self) -> Result<Revoked, Error> {

@@ -10,7 +10,7 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, 
 use skein_data::Rights;
 
 use crate::credentials::CredentialsFile;
-use crate::revoked::Revoked;
+use crate::revoked::{Revoked, SPARE};
 use crate::users::{PasswordChange, Users};
 use crate::{Error, Expiry, PeerIdentity, expiry, files};
 
@@ -83,6 +83,7 @@ impl Authority {
                 return Err(Error::NotReissued(path));
             }
         }
+        self.retire_earlier_spares()?;
         self.trust(&own)?;
         drop(lock);
         self.revoke_earlier(nodes)
@@ -181,7 +182,7 @@ impl Authority {
 
     /// Issues the key by which a spare on `host` proves itself to `skein heal`. Returns its file.
     pub fn issue_to_spare(&self, host: &str) -> Result<PathBuf, Error> {
-        self.issue(self.keys_dir().join(files::of_spare(host)), params("Skein spare", vec![host.to_owned()])?)
+        self.issue(self.keys_dir().join(files::of_spare(host)), params(SPARE, vec![host.to_owned()])?)
     }
 
     /// The hosts that have been issued one.

@@ -175,7 +175,7 @@ fn a_crowd_of_readers_of_one_large_value_leaves_room_for_other_keys() -> TestRes
         cluster.ask("s0a", &format!("set x0 {}", "v".repeat(1_000_000)))?;
         cluster.run(100 * DELAY_US)?;
         cluster.world.set_conditions(Conditions::exact(DELAY_US).with_real_processors());
-        (0..1_000).try_for_each(|_| cluster.ask(name, "get x0").map(drop))?;
+        (0..1_000).try_for_each(|_| cluster.ask(name, &["get x0"; 6].join(", ")).map(drop))?;
         cluster.run(DELAY_US)?;
         let cheap = cluster.ask(name, "set y0 1")?;
         cluster.run(1_000 * DELAY_US)?;

@@ -85,6 +85,20 @@ fn clients_refuse_the_keys_that_have_been_replaced() {
         fails_saying(&mut verify("old/node-s0b.pem"), "certificate revoked");
         succeeds(&mut verify("old/node-s0c.pem prod/keys/node-s0b.pem"));
     }
+    let issue = |words: &str| succeeds(&mut skein(&folder.path("prod"), &format!("issue-cert {words}")));
+    issue("--all");
+    succeeds(
+        &mut folder
+            .openssl_verify("-crl_check -CAfile prod/browser-ca.pem -CRLfile prod/crl.pem old/node-s0c.pem"),
+    );
+
+    issue("--spare db5.example");
+    fs::copy(folder.path("prod/keys/spare-db5.example.pem"), folder.path("prod/keys/node-spare.pem"))
+        .unwrap();
+    for (step, is_trusted) in [("--all", true), ("--retire-old", false)] {
+        issue(step);
+        assert_eq!(folder.is_trusted_by("app", "prod/keys", ("spare", "db5.example")), is_trusted);
+    }
 }
 
 #[test]
