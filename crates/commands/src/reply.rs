@@ -11,7 +11,7 @@ use crate::filter::{Filter, kind_name};
 use crate::group_reply::GroupShape;
 use crate::key_scan::KeyScan;
 use crate::resp::{Writer, score_text};
-use crate::saved_answer::{Traces, translate};
+use crate::saved_answer::{Outline, Traces, translate};
 use crate::stream_reply::StreamShape;
 
 /// The outputs of some steps, with their positions.
@@ -80,6 +80,13 @@ pub(crate) struct Queued {
     pub traces: Traces,
 }
 
+impl Queued {
+    fn outline(&self) -> Outline {
+        let is_short = if let Shape::Stream(shape) = &self.shape { shape.is_short() } else { None };
+        Outline { end: self.end, traces: self.traces, is_short }
+    }
+}
+
 /// What a whole transaction's reply looks like.
 pub(crate) enum ReplyFormat {
     Command(Shape),
@@ -102,7 +109,9 @@ impl ReplyFormat {
 
     pub fn write(&self, answer: &Result<Answer, Error>, out: &mut Writer) {
         let translated = match (self, answer) {
-            (Self::Block(queued), Ok(answer)) => translate(queued, answer).map(Ok),
+            (Self::Block(queued), Ok(answer)) => {
+                translate(queued.iter().map(Queued::outline), answer).map(Ok)
+            }
             _ => None,
         };
         match translated.as_ref().unwrap_or(answer) {

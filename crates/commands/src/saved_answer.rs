@@ -6,8 +6,6 @@
 
 use skein_data::{Answer, Op, Precision, Rejection, Step, StepError};
 
-use crate::reply::{Queued, Shape};
-
 /// What one command's steps can put in an answer.
 #[derive(Clone, Copy)]
 pub(crate) struct Traces {
@@ -28,18 +26,23 @@ impl Traces {
     }
 }
 
-/// `None` for a command that has the same steps at every level.
-fn is_short(command: &Queued) -> Option<bool> {
-    if let Shape::Stream(shape) = &command.shape { shape.is_short() } else { None }
+/// A command of a block, as this node has planned it.
+pub(crate) struct Outline {
+    /// The position after its last step.
+    pub end: u32,
+    pub traces: Traces,
+    /// `None` if it has the same steps at every level.
+    pub is_short: Option<bool>,
 }
 
 /// The answer in the positions of `queued`, or `None` if it has those already.
-pub(crate) fn translate(queued: &[Queued], answer: &Answer) -> Option<Answer> {
-    let forms = queued.iter().filter_map(is_short);
+pub(crate) fn translate(queued: impl Iterator<Item = Outline> + Clone, answer: &Answer) -> Option<Answer> {
+    let forms = queued.clone().filter_map(|command| command.is_short);
     let (all, own) = (forms.clone().count(), forms.filter(|&is_short| is_short).count());
     if all == 0 {
         return None;
     }
+    let queued = &Vec::from_iter(queued);
     let short = match answer {
         Answer::Committed(outputs) => {
             let planned: usize = queued.iter().map(|command| usize::from(command.traces.outputs)).sum();
@@ -66,16 +69,16 @@ pub(crate) fn translate(queued: &[Queued], answer: &Answer) -> Option<Answer> {
 
 /// The positions that a block has if so many of its commands are short.
 struct Layout<'a> {
-    queued: &'a [Queued],
+    queued: &'a [Outline],
     /// For each command, the position after its last step.
     ends: Vec<u32>,
 }
 
 impl<'a> Layout<'a> {
-    fn new(queued: &'a [Queued], short: usize) -> Self {
+    fn new(queued: &'a [Outline], short: usize) -> Self {
         let (mut all, mut own) = (0, 0);
-        let end = |command: &Queued| {
-            if let Some(is_short) = is_short(command) {
+        let end = |command: &Outline| {
+            if let Some(is_short) = command.is_short {
                 (all, own) = (all + 1, own + u32::from(is_short));
             }
             command.end + own - short.min(all) as u32
@@ -106,7 +109,7 @@ impl<'a> Layout<'a> {
             Answer::Rejected(Rejection::Failed { position, error }) => {
                 let index = self.command_at(position);
                 let is_first_step = position == index.checked_sub(1).map_or(0, |before| self.ends[before]);
-                match (self.queued.get(index).map(is_short), error) {
+                match (self.queued.get(index).map(|command| command.is_short), error) {
                     (_, StepError::TooExpensive | StepError::OutputTooLarge) | (Some(None), _) => true,
                     (Some(Some(_)), StepError::NoSuchKey | StepError::WrongType) => is_first_step,
                     (Some(Some(_)), _) => false,
