@@ -42,3 +42,5 @@ These are single runs of one pipeline of `SET`s of 100 bytes, with a debug build
 | 1,000,000 | No | 441,269 | 8.0 s |
 | 1,000,000 | Yes | 0 | 2.9 s |
 | 3,000,000 | Yes | 0 | 8.3 s |
+
+A model testing the change had 30 to 68% of 1.5 million `SET`s from a plain `redis-cli --pipe` refused, and in one run most of 1,000 pairs of `LMOVE` and `HSET`. A test's 4 MB of `DEL`s on a full shard needed the name too.

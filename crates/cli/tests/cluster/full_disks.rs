@@ -176,8 +176,9 @@ fn nothing_that_a_full_shard_accepts_uses_up_its_reserve() {
             Reply::Status("COMMITTED".into())
         );
     }
-    // More than a whole disk of deletes, which free nothing.
-    let missing: Vec<_> = (0..1_000).map(|number| format!("DEL {}", &value(number)[..4_000])).collect();
+    // More than a whole disk of deletes, which free nothing. Each pipeline of them can take seconds.
+    let deletes = (0..1_000).map(|number| format!("DEL {}", &value(number)[..4_000]));
+    let missing = Vec::from_iter(["CLIENT SETNAME bulk-load".to_owned()].into_iter().chain(deletes));
     for _ in 0..30 {
         assert_eq!(shard.ask_once("s0a", &missing), Reply::Integer(0));
     }
