@@ -1,6 +1,6 @@
 # Twelve of 250,000 simulated runs with resizing fail a check
 
-Status: open.
+Status: fixed. Found by the simulator, and traced by models.
 
 ## How it showed
 
@@ -17,17 +17,26 @@ Status: open.
 | Liveness | 77129575, 77137085, 77175096 | A leader does not come to rest. |
 | Genuineness | 77152135 | A `NotLeader` went to a node that had no business with its sender. |
 
-## Cause
+## Cause and fix
 
-Not traced. Each may be a fault of Skein or of its checker. The first six would be wrong answers, or wrong backups and feeds, if they are Skein's.
-In 77147198 the trace shows no client's write between the watch and the commit, so the check may have counted a move's copy.
-In 77046935 and 77168300 a shard had been removed before the flush, and the check may have read its old store. Neither guess was tested.
-Half an hour of `skein-lab check --resize` on real processes found nothing.
+Four were Skein's: [a token that expired early](token-expires-early-after-a-slow-commit.md), and three times [a move that outlived its target](move-outlives-its-target.md). The others were the checkers'.
 
-## Fix
+| Seeds | What the checker did | What it does now |
+| --- | --- | --- |
+| 77147198 | It counted the flush of a former owner's leftover copy as a write. | A flush counts only at the key's owner. |
+| 77046935, 77168300, 77187038 | It looked before the last block was applied. | It waits for that, within the same deadline. A search that gives up is tried again in the order of the timestamps, and must still find a whole order. |
+| 77006160, 77180490, `--moves` 91077924 | It compared a forgotten token in a former owner's store with the new owner's. | A token that its shard has forgotten, and that another shard has saved since, need only equal an earlier row. |
+| 77028600 | One deadline covered a doomed move, its cleaning up and its repetition. | The time counts anew, once, when the moves from before the end of the faults have all failed. |
+| 77152135 | It took amiss a `NotLeader` for a permitted tick. | It permits that reply. |
+| One in 27 of `--storage --resize` | It aimed faults at the removed shard. | It picks the shard that now owns the keys in use. |
 
-None.
+## Review
+
+A model that had not written the changes found three of them looser than needed, and they were tightened as it proposed. The deadline had been renewed by a move that succeeded,
+every forgotten token had been exempt, and the faults could hit a shard without the keys in use.
+
+The first guesses about 77147198 and 77046935, a move's copy and a removed shard's store, were near and wrong.
 
 ## Test
 
-`skein-lab sim --resize --seed N --trace` replays one at that commit. There is no directed test.
+`.ci/run` sweeps `--moves`, `--resize`, `--lifetimes` and their combinations, with and without `--storage`.
