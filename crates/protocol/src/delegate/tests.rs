@@ -472,12 +472,15 @@ fn answers_that_leave_a_leader_unverified_cause_no_further_questions() {
     let Rig { mut directory, mut cx, .. } = Rig::new();
     let leader = NodeId { shard: 0, replica: 0 };
     let mut questions = 0;
+    cx.now_us += cx.timing.retry_us;
     for _ in 0..30 {
         directory.set_own_leader(None, false, &cx);
         assert!(!directory.verify(0, &mut cx));
-        questions += u32::from(directory.is_waiting_for(0));
-        directory.hear(leader);
-        directory.saw_leading(leader, &cx);
+        if directory.is_waiting_for(0) {
+            questions += 1;
+            directory.hear(leader);
+            directory.saw_leading(leader, &cx);
+        }
         cx.now_us += cx.timing.retry_us / 10;
     }
     assert_eq!(questions, 3);
