@@ -28,14 +28,18 @@ const WALLET_BYTES: usize = 700;
 /// Returns whether this run has the phase.
 pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult<bool> {
     let mut rng = Rng::new(world.rng.any());
-    let shard = rng.pick(&Vec::from_iter(world.latest_map().active()));
+    let (home, shard) = nemesis.workload.any_home(world, &mut rng);
     let mut replicas = Vec::from_iter(world.replicas_of(shard));
     if !rng.percent(PERCENT) {
         let overlaps = world.settings.limits.checkpoint_bytes >= OVERLAP_CHECKPOINT_BYTES;
-        return if overlaps { overlap_holes(world, nemesis, shard, rng).map(|()| true) } else { Ok(false) };
+        return if overlaps {
+            overlap_holes(world, nemesis, (home, shard), rng).map(|()| true)
+        } else {
+            Ok(false)
+        };
     }
     world.trace(replicas[0], Topic::Fault, || "POWER CUT PHASE".into());
-    let wallet = |number| nemesis.workload.key_named(shard, &format!("w{number}"));
+    let wallet = |number| nemesis.workload.key_named(home, &format!("w{number}"));
     for number in 0..WALLETS {
         let value = Blob::from(Vec::from_iter((0..WALLET_BYTES).map(|_| rng.any() as u8)));
         world.submit(replicas[0], transaction([(wallet(number), Op::Set(value))]));
@@ -44,7 +48,7 @@ pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult<bool> {
     let delegates = replicas.clone();
     let ask = |world: &mut World, rng: &mut Rng, pause_us| {
         let append = |_| (wallet(rng.up_to(WALLETS - 1)), Op::Append("+".into()));
-        for request in [transaction((0..3).map(append)), nemesis.workload.any_request(shard, world, rng)] {
+        for request in [transaction((0..3).map(append)), nemesis.workload.any_request(home, world, rng)] {
             world.submit(rng.pick(&delegates), request);
         }
         world.run_until(world.now_us() + pause_us)
@@ -71,14 +75,19 @@ pub(crate) fn play(world: &mut World, nemesis: &Nemesis) -> CheckResult<bool> {
 /// and there may have been a flush.
 ///
 /// If a later table of the replica ahead has the wallet, and the damage lies as planned, the shard must heal by itself.
-fn overlap_holes(world: &mut World, nemesis: &Nemesis, shard: ShardId, mut rng: Rng) -> CheckResult {
+fn overlap_holes(
+    world: &mut World,
+    nemesis: &Nemesis,
+    (home, shard): (ShardId, ShardId),
+    mut rng: Rng,
+) -> CheckResult {
     let replicas = Vec::from_iter(world.replicas_of(shard));
     let ahead = rng.pick(&replicas);
     let behind = Vec::from_iter(replicas.iter().copied().filter(|&node| node != ahead));
     world.trace(ahead, Topic::Fault, || "POWER CUT PHASE, WITH OVERLAPPING HOLES".into());
     // A table is in the order of its keys' hashes, so each run needs other names.
     let suffix = rng.up_to(999);
-    let key = |name: &str| nemesis.workload.key_named(shard, &format!("{name}-{suffix}"));
+    let key = |name: &str| nemesis.workload.key_named(home, &format!("{name}-{suffix}"));
     let [wallet, earlier, marked, later] =
         [WALLET_BYTES, 8, 8, 8].map(|bytes| Vec::from_iter((0..bytes).map(|_| rng.any() as u8)));
     let set = |name, value: &[u8]| (key(name), Op::Set(value.to_vec().into()));
