@@ -81,7 +81,7 @@ The same check found that `/promote` went to an address and named nobody. A canc
 
 ## What it does not do
 
-- The protocol itself does not keep all of a shard's servers from retiring together. Three copies of a folder that each list all the learners can still do it.
+- The protocol itself does not keep all of a shard's servers from retiring together. Three copies of a folder that each list all the learners could do it, [until promotions needed a claim](bugs/limits-of-recovery-staged-again.md).
 - Nothing checks that the learner can reach its future peers. Behind a firewall that lets it reach only the old server, that retires and the shard is left with two replicas.
 - The learner copies only from the old server. If that cannot serve a snapshot, `--now` falls back to the former way.
 - The random seeds have one spare machine for each shard, so a learner beside a node that runs twice is covered only by the directed test.

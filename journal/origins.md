@@ -107,8 +107,8 @@ Every such pair made the delegate send all its parts again. The origin now has a
 would half apply transactions after a vouch that lost nothing. So a leader delivers such a decision if its data gives the same verdict, and otherwise logs that it skips its part.
 The vouched history knows which transactions these are from the origin in their proposals. The old one cannot, so the vote and the decision carry a flag.
 
-**Found on the way, and not fixed.** Our first test ran `--lost-shard` 0.2 s after the cluster's first start. The new history drew the very ballot of the old one, and 48
-transactions were stuck until the test gave up. It is the known reliance on the clock, but it needs no wrong clock, only rounds that are a few seconds ahead. The test now waits for the clock.
+**Found on the way.** Our first test ran `--lost-shard` 0.2 s after the cluster's first start. The new history drew the very ballot of the old one, and 48
+transactions were stuck until the test gave up. It is the known reliance on the clock, but it needs no wrong clock, only rounds that are a few seconds ahead. Random bits in each ballot have [since fixed it](bugs/limits-of-recovery-staged-again.md).
 
 ## Tests
 

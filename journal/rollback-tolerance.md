@@ -110,7 +110,7 @@ If *all* disks of a shard are rolled back, only other shards can tell. Their lea
 
 A true statement could lose a commit, because of answers from memory. That is [mended](bugs/confirm-loses-write-after-hung-disk.md).
 
-Rot in the very last save before a crash [looks like a torn write](log-on-disk.md), and so is a rollback of one save. At *r* = 0, or after the statement, it can lose a commit if the other replica that has it is away. Treating every torn write as a possible rollback would make *r* = 0 wait after the power cuts that it is meant for.
+Rot in the very last save before a crash [looks like a torn write](log-on-disk.md), and so is a rollback of one save. At *r* = 0, or after the statement, it can lose a commit if the other replica that has it is away. Treating every torn write as a possible rollback would make *r* = 0 wait after the power cuts that it is meant for. Checksums in each sector have [since ended this](bugs/limits-of-recovery-staged-again.md).
 
 ## Evidence
 

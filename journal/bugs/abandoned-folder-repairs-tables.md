@@ -30,4 +30,4 @@ None.
 ## Review
 
 A folder that hears no sound peer does not know that it is abandoned, and [its snapshot was installed](lagging-replica-installs-abandoned-snapshot.md) by a replica that lagged. That is fixed.
-By reading, a patch from it is harmless to such a replica, which asks only for data from before the fork. Its snapshot can still replace that replica's damaged store, after which the replica reports two histories. This was not staged.
+By reading, a patch from it is harmless to such a replica, which asks only for data from before the fork. Its snapshot could also [replace that replica's damaged store](abandoned-snapshot-replaces-a-damaged-store.md).

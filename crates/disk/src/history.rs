@@ -6,7 +6,7 @@
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
-use skein_protocol::{NodeId, Waiting};
+use skein_protocol::{NodeId, Position, Waiting};
 
 use crate::host::{Host, Stream, Transfer};
 
@@ -25,12 +25,16 @@ pub(crate) fn compare(node: &Arc<dyn Host>, stream: &mut (impl Read + Write)) ->
     if matches!(waiting, Some(Waiting::Diverged(_))) {
         return Err(another_history());
     }
-    let own = postcard::to_stdvec(&committed.end()).map_err(io::Error::other)?;
+    if committed.contradicts(exchange(committed.end(), stream)?) { Err(another_history()) } else { Ok(()) }
+}
+
+/// Names a committed block, and returns the one that the other end names.
+pub(crate) fn exchange(own: Position, stream: &mut (impl Read + Write)) -> io::Result<Position> {
+    let own = postcard::to_stdvec(&own).map_err(io::Error::other)?;
     stream.write_all(&[&[own.len() as u8], &own[..]].concat())?;
     let mut length = [0];
     stream.read_exact(&mut length)?;
     let mut theirs = vec![0; length[0].into()];
     stream.read_exact(&mut theirs)?;
-    let theirs = postcard::from_bytes(&theirs).map_err(io::Error::other)?;
-    if committed.contradicts(theirs) { Err(another_history()) } else { Ok(()) }
+    postcard::from_bytes(&theirs).map_err(io::Error::other)
 }

@@ -41,6 +41,17 @@ pub(super) fn replace_store(
         let stream = snapshot::ask(node, from, own_origin, local_tables.checksums())?;
         let staged = reader.stage(stream, local_tables)?;
         staged.verify(overtaken.as_ref())?;
+        // This replica may lag behind a fork, and so agree with both branches.
+        let history = &staged.checkpoint().history;
+        let disputes =
+            |&other: &NodeId| other != from && snapshot::is_disputed_by(node, other, own_origin, history);
+        if let Some(other) = node.peers().into_iter().find(disputes) {
+            let other = node.name_of(other);
+            tracing::warn!(
+                "keeps its store, for {peer} and {other} have two histories; move the folder that you do not want aside"
+            );
+            return Ok(Failure::NotNow);
+        }
         // An operator may give a running node a new origin.
         if origin() != own_origin || !can_restart(node) {
             return Ok(Failure::NotNow);

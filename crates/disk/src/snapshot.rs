@@ -45,6 +45,22 @@ pub(super) fn ask(
     Ok(stream)
 }
 
+/// Whether `peer` has committed another block than a snapshot with this `history`. It is asked as if this node had that snapshot, and
+/// wanted a later one. A peer that names no block of its own disputes nothing.
+pub(super) fn is_disputed_by(
+    node: &Arc<dyn Host>,
+    peer: NodeId,
+    origin: Option<Origin>,
+    history: &History,
+) -> bool {
+    let Ok(mut stream) = node.clone().dial(peer, Transfer::Snapshot(origin)) else { return false };
+    let Ok(theirs) = history::exchange(history.end(), &mut stream) else { return false };
+    if theirs.index <= history.end().index {
+        return history.contradicts(theirs);
+    }
+    write_local_tables(&mut stream, HashSet::new()).and_then(|()| stream.read_exact(&mut [0])).is_err()
+}
+
 /// Sends this node's last checkpoint to a peer that asked for it, if their disks have the same `origin`.
 pub(crate) fn send(node: Arc<dyn Host>, reader: Reader, origin: Option<Origin>, mut stream: Box<dyn Stream>) {
     if node.status().is_none_or(|status| status.origin != origin) {

@@ -2,7 +2,6 @@
 
 use std::io::ErrorKind;
 use std::net::TcpStream;
-use std::process::Stdio;
 use std::time::Duration;
 
 use skein_cluster::resp::Reply;
@@ -117,25 +116,33 @@ fn a_node_that_is_cut_off_closes_its_cluster_mode_port_until_it_is_back() {
     }
 }
 
-/// Each follower has the other at a port where nothing listens.
+impl Cluster {
+    /// Starts two stopped nodes, each with a config that has the other at a port where nothing listens.
+    pub fn start_apart(&self, [one, other]: [&str; 2]) -> ([Server; 2], Ports) {
+        let (closed, config) =
+            (Ports::reserve(1).unwrap(), std::fs::read_to_string(self.local.config_path()).unwrap());
+        let start = |(id, other)| {
+            let config =
+                config.replace(&self.node(other).peer.to_string(), &format!("127.0.0.1:{}", closed.first()));
+            std::fs::write(self.scratch.path().join(format!("{id}.toml")), config).unwrap();
+            let log = std::fs::File::options().append(true).open(self.local.log_path(id)).unwrap();
+            let mut node =
+                skein_in(self.scratch.path(), &format!("node --config {id}.toml --id {id} --data"));
+            Server(node.arg(self.local.data_dir(id)).stderr(log).spawn().unwrap())
+        };
+        ([(one, other), (other, one)].map(start), closed)
+    }
+}
+
 #[test]
 fn a_leader_is_not_safe_to_stop_while_its_followers_cannot_reach_each_other() {
     let cluster = Cluster::start_like(Spec { rollback_tolerance: Some(0), ..Spec::default() }, 1);
-    let closed = Ports::reserve(1).unwrap();
-    let start = |(id, other)| {
-        let config = std::fs::read_to_string(cluster.local.config_path()).unwrap();
-        let config =
-            config.replace(&cluster.node(other).peer.to_string(), &format!("127.0.0.1:{}", closed.first()));
-        std::fs::write(cluster.scratch.path().join(id), config).unwrap();
-        let mut node = skein_in(cluster.scratch.path(), &format!("node --config {id} --id {id} --data"));
-        Server(node.arg(cluster.local.data_dir(id)).stderr(Stdio::null()).spawn().unwrap())
-    };
     ["s0b", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
     let mut followers = None;
     eventually("the broken link to count", || {
         if followers.is_none() || cluster.local.status().unwrap().leader(0).is_some_and(|it| it.id != "s0a") {
             drop(followers.take());
-            followers = Some([("s0b", "s0c"), ("s0c", "s0b")].map(start));
+            followers = Some(cluster.start_apart(["s0b", "s0c"]));
         }
         cluster.get("s0a", "/safe-to-stop").1.contains("s0c has no link with s0b")
     });

@@ -8,7 +8,7 @@ use skein_cluster::{ClusterStatus, Fault, LocalCluster, RemoteCluster, Spec};
 
 use crate::disks::{ARCHIVE_KEYS, archive_value};
 use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, ok, skein, succeeds, text};
-use crate::quarantine::{Damage, archive_on};
+use crate::quarantine::{Damage, archive, archive_on};
 
 const IDS: [&str; 3] = ["s0a", "s0b", "s0c"];
 
@@ -101,6 +101,40 @@ fn an_abandoned_folder_waits_and_repairs_no_table() {
     let repaired = || cluster.metric("s0a", "skein_tables_repaired_total", |_| true);
     eventually("a repair or a stall", || repaired() > 0 || status_says(&cluster, "s0a cannot repair"));
     assert_eq!(repaired(), 0);
+}
+
+/// `s0b` lags behind the fork. The abandoned folder does not hear `s0c`, and so knows of no other history.
+#[test]
+fn an_abandoned_folder_does_not_replace_the_damaged_store_of_a_replica_that_lags() {
+    let cluster = archive();
+    let overwrite = |times| {
+        IDS.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
+        cluster.wait_until(ClusterStatus::is_healthy);
+        // After this no peer can supply a patch.
+        assert_eq!(cluster.ask("s0c", &["FLUSHALL"]), ok());
+        for at in 0..times * ARCHIVE_KEYS {
+            let command = format!("SET past:{} {}", at % ARCHIVE_KEYS, archive_value(at + 1));
+            assert_eq!(cluster.ask("s0c", &[command]), ok());
+        }
+    };
+    let backup = cold_copies(&cluster, "backup");
+    overwrite(2);
+    let [abandoned, ..] = cold_copies(&cluster, "abandoned");
+    IDS.iter().zip(&backup).for_each(|(id, copy)| disk::copy(copy, &cluster.local.data_dir(id)).unwrap());
+    overwrite(3);
+
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    IDS.iter()
+        .zip([&abandoned, &backup[1]])
+        .for_each(|(id, copy)| disk::copy(copy, &cluster.local.data_dir(id)).unwrap());
+    drop(Damage::new(&cluster, "s0b", 1, |_, value| vec![value]));
+    let _apart = cluster.start_apart(["s0a", "s0c"]);
+    cluster.fault(Fault::Reboot, "s0b");
+    eventually("the snapshot to be turned down", || {
+        let log = cluster.log("s0b");
+        assert!(!log.contains("has been replaced"), "it has taken a side");
+        log.contains("keeps its store")
+    });
 }
 
 /// Stops every node, and returns copies of their folders.
