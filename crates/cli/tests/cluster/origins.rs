@@ -90,6 +90,8 @@ fn a_shard_that_was_taken_for_lost_does_not_overwrite_its_real_disks() {
     cluster.wait_until_waiting("s0a");
     succeeds(&mut skein(cluster.local.dir(), "bootstrap --lost-shard 0 --accept-data-loss"));
     assert_eq!(cluster.ask("s0a", &["SETNX seat bob"]), Reply::Integer(1));
+    // A replica that is still recovering when another loses its disk rightly waits for an operator.
+    cluster.wait_until(ClusterStatus::is_healthy);
 
     cluster.mount("s0a");
     assert!(cluster.wait_until_waiting("s0a").contains("neither will overwrite the other"));
