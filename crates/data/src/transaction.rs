@@ -161,7 +161,7 @@ impl Transaction {
     }
 
     /// The transaction that has been [split](Self::split) into these parts. If there are several, its positions must never fall from
-    /// one step to the next, but for guards and tokens.
+    /// one step to the next, but for guards and tokens. So it must not be a run of scripts, whose endings have lower positions than their calls.
     pub fn join(parts: impl ExactSizeIterator<Item = Part>) -> Self {
         let (mut whole, has_several) = (Self::default(), parts.len() > 1);
         for (at, Part { steps, token, .. }) in parts.enumerate() {

@@ -25,7 +25,9 @@ const MAX_IN_FLIGHT: usize = 64;
 pub(crate) struct ActiveExpiry {
     found: VecDeque<Due>,
     has_deadlines: bool,
-    /// The first search of this pass has found as many as it may.
+    /// How many keys this pass has found that the shard serves. No others can be expired, so they must not hold writers back.
+    served: usize,
+    /// Those would fill a search, in this pass or, until it ends, in the one before.
     is_behind: bool,
     /// Where the pass goes on.
     last: Option<Due>,
@@ -37,17 +39,19 @@ pub(crate) struct ActiveExpiry {
 impl ActiveExpiry {
     /// `screen` takes out the keys that the shard does not serve.
     pub fn on_found(&mut self, mut due: Vec<Due>, has_deadlines: bool, screen: impl FnOnce(&mut Vec<Due>)) {
-        let is_full = self.searching.take().is_some_and(|most| due.len() >= most);
-        self.is_behind = is_full || self.last.is_some();
+        let most = self.searching.take().unwrap_or(usize::MAX);
+        let (is_full, earlier) = (due.len() >= most, if self.last.is_some() { self.served } else { 0 });
         self.last = due.last().filter(|_| is_full).cloned();
         screen(&mut due);
+        self.served = earlier + due.len();
+        self.is_behind = self.served >= most || (is_full && self.is_behind);
         self.found.extend(due);
         self.has_deadlines = has_deadlines;
     }
 
     #[inline]
     pub fn advance(&mut self, scheduler: Option<&mut Scheduler>, delegate: &mut Delegate, cx: &mut Context) {
-        if self.found.is_empty() && !self.is_behind && cx.now_us < self.search_us {
+        if self.found.is_empty() && !self.is_behind && self.last.is_none() && cx.now_us < self.search_us {
             return scheduler.into_iter().for_each(|scheduler| scheduler.expiry_debt().set_behind(false));
         }
         let Some(scheduler) = scheduler else {

@@ -6,6 +6,7 @@ mod costs;
 mod expectations;
 mod groups;
 mod hashes;
+mod joining;
 mod lifetimes;
 mod msetnx;
 mod scratch;

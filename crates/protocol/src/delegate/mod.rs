@@ -12,6 +12,7 @@ mod direct;
 mod hot_keys;
 mod outcomes;
 mod quotas;
+mod releasing;
 mod rerouting;
 mod shard_windows;
 #[cfg(test)]
@@ -39,8 +40,8 @@ use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::routing::Directory;
 use crate::time::{Backoff, most_urgent};
 use crate::{
-    Effect, Horizon, Mark, NodeId, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket,
-    TimeLimit, TxnId, WaitReason,
+    Effect, Mark, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket, TimeLimit, TxnId,
+    WaitReason,
 };
 
 /// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
@@ -48,9 +49,6 @@ const SEQUENCE_STEP_US: u64 = 100_000;
 
 /// Messages are seldom lost. When many answers are late their leader is slow, and asking again would only add to its work.
 const RESENDS_PER_SWEEP: usize = 2;
-
-/// Within this many `quorum_us`, a leader that has lost its majority steps down, and its followers notice.
-const LEADER_OUTLASTS_QUORUMS: u64 = 3;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Delegate {
@@ -121,6 +119,8 @@ struct Job {
     was_held: bool,
     /// A leader has said that its latest attempt is [outdated](crate::Notice::Outdated).
     is_outdated: bool,
+    /// It comes from a run of scripts.
+    is_script: bool,
     /// Only set for a script of several shards that writes.
     run_kind: Option<RunKind>,
     turn: Option<Box<Turn>>,
@@ -190,6 +190,7 @@ impl Job {
             misses: 0,
             was_held: false,
             is_outdated: false,
+            is_script: request.script_run.is_some(),
             run_kind,
             turn: request.script_run.and_then(|run| run.turn),
             too_large_for: None,
@@ -553,47 +554,6 @@ impl Delegate {
             self.end_unanswerable(cx);
             self.release(directory, cx);
             self.renew_snapshots(directory, cx);
-        }
-    }
-
-    /// `has_leader` is about this replica's own shard.
-    pub fn on_ask_release(&mut self, from: NodeId, id: TxnId, has_leader: bool, cx: &mut Context) {
-        match self.incarnation {
-            None => {}
-            Some(_) if id.origin == self.origin => {
-                self.to_release.insert(from.shard);
-                // A shard with a small disk may be waiting to forget it.
-                if self.has_large_unreleased {
-                    self.release_us = cx.now_us;
-                }
-            }
-            // Another process has sent it, and may be this one's successor. Origins have no order, but one that has been
-            // replaced has no majority left. So this one must still have a leader well after the other is known to exist.
-            Some(_) => {
-                let known_us = cx.now_us - *self.other_origins_us.entry(id.origin).or_insert(cx.now_us);
-                // A sole replica is its own majority, so waiting would tell it nothing.
-                let has_waited =
-                    cx.settings.majority() == 1 || known_us > LEADER_OUTLASTS_QUORUMS * cx.timing.quorum_us;
-                if has_leader && has_waited {
-                    // No more is released than was asked for, since that origin may come back.
-                    let next = TxnId { sequence: id.sequence.saturating_add(1), ..id };
-                    cx.send(from, Request::Release(Horizon { next, awaited: Vec::new() }));
-                }
-            }
-        }
-    }
-
-    /// Sends each shard a horizon, which lets it forget the transactions that this delegate is done with.
-    fn release(&mut self, directory: &Directory, cx: &mut Context) {
-        let next = self.id(self.next_sequence, cx);
-        let reachable = self.to_release.extract_if(.., |&shard| directory.suspected_us(shard, cx).is_none());
-        let mut awaited: BTreeMap<_, _> = reachable.map(|shard| (shard, Vec::new())).collect();
-        for (sequence, job) in self.in_flight().filter(|(_, job)| !job.is_read()) {
-            job.shards().for_each(|it| _ = awaited.entry(it).and_modify(|list| list.push(sequence)));
-        }
-        for (shard, mut awaited) in awaited {
-            awaited.sort_unstable();
-            cx.send(directory.leader(shard), Request::Release(Horizon { next, awaited }));
         }
     }
 }

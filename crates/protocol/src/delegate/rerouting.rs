@@ -1,7 +1,8 @@
 //! Requests that have gone to a shard which does not serve their keys.
 //!
 //! The leader's notice names the new owners, and the request is split again. If there are none yet, its slots are sealed for a moment, and
-//! it is sent again after a pause. A script is run again instead, since what it saw of lifetimes was in the former owner's time.
+//! it is sent again after a pause. A script is run again instead, since what it saw of lifetimes was in the former owner's time,
+//! and its parts cannot be [joined](Transaction::join).
 
 use std::sync::Arc;
 
@@ -68,8 +69,8 @@ impl Delegate {
                 cx.now_us + (u64::from(job.misses) * cx.timing.sweep_us / 2).min(cx.timing.patience_us);
             return self.held.push(job);
         }
-        let is_script = |part: &PreparedPart| part.program().is_some() || part.has_expectations();
-        if job.run_kind.is_some() || job.parts.iter().any(|(_, part)| is_script(part)) {
+        // A script's fetch is known only by its expectations.
+        if job.is_script || job.parts.iter().any(|(_, part)| part.has_expectations()) {
             return self.reply(job, Ok(Answer::Stale(Box::default())), cx);
         }
         let mut transaction = Transaction::join(job.parts.iter().map(|(_, part)| Part::clone(part)));

@@ -43,6 +43,18 @@ impl Stage {
         ensure(matches!(self.cluster.world.move_results(), [Ok(_)]), self.cluster.world.move_results())
     }
 
+    /// Moves a key of shard 0 to shard 1, and returns before `s2b` has heard of that.
+    fn move_unseen(&mut self, key: &[u8]) -> TestResult {
+        let order = MoveOrder { first: slot_of(key), last: slot_of(key), to: 1, bytes_per_s: 1 << 30 };
+        let moves = self.cluster.world.move_results().len();
+        self.cluster.world.move_slots(node("s0a")?, order);
+        while self.cluster.world.move_results().len() == moves {
+            self.run(1)?;
+        }
+        let known = self.cluster.world.slot_map(node("s2b")?);
+        ensure([key, b"f"].map(|key| known.shard_of(key)) == [0, 0], known)
+    }
+
     fn push_reaches(&mut self, worker: Connection, extra_ms: u64) -> TestResult {
         self.send("s1c", "RPUSH b x")?;
         self.run(extra_ms)?;
@@ -203,16 +215,32 @@ fn a_move_that_separates_the_pttls_of_a_pipeline_changes_no_answer() -> TestResu
         let client = stage.send("s2b", &pipeline)?;
         let texts = Vec::from_iter(stage.sessions.replies(client).iter().map(|reply| reply.text.clone()));
         ensure(texts.iter().all(|text| !text.starts_with('-')), &texts)?;
-        let order = MoveOrder { first: slot_of(b"b"), last: slot_of(b"b"), to: 1, bytes_per_s: 1 << 30 };
-        stage.cluster.world.move_slots(node("s0a")?, order);
-        while stage.cluster.world.move_results().is_empty() {
-            stage.run(1)?;
-        }
-        let known = stage.cluster.world.slot_map(node("s2b")?);
-        ensure([b"b", b"f"].map(|key| known.shard_of(key)) == [0, 0], known)?;
+        stage.move_unseen(b"b")?;
         stage.sessions.send(client, &pipeline);
         stage.run(500)?;
         stage.expect(client, &Vec::from_iter(texts.iter().chain(&texts).map(String::as_str)))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_script_that_fails_changes_nothing_however_often_it_is_rerouted() -> TestResult {
+    let pays = "redis.call('ADD', 'b', -1) redis.call('ADD', 'f', 1)";
+    let checks = "redis.call('REQUIRE', 'a', 'GE', -1) redis.call('REQUIRE', 'b', 'GE', -1)";
+    for (calls, after_ms) in (0..8).map(|after_ms| (pays, after_ms)).chain([(checks, 0)]) {
+        let mut stage = Stage::new()?;
+        let client = stage.send("s2b", "DEL a b c")?;
+        stage.move_unseen(b"b")?;
+        stage.sessions.send(client, &format!("EVAL \"{calls} error('no')\" 0\r\n"));
+        stage.run(after_ms)?;
+        stage.cluster.world.hold(node("s2b")?, node("s0a")?, 100_000);
+        let order = MoveOrder { first: slot_of(b"f"), last: slot_of(b"f"), to: 1, bytes_per_s: 1 << 30 };
+        stage.cluster.world.move_slots(node("s0a")?, order);
+        stage.run(500)?;
+        let reader = stage.send("s1c", "EXISTS b f")?;
+        stage.expect(reader, &[":0"])?;
+        let replies = stage.sessions.replies(client);
+        ensure(matches!(replies, [_, reply] if reply.text.starts_with("-ERR")), replies)?;
     }
     Ok(())
 }

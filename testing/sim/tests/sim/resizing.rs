@@ -2,7 +2,7 @@
 
 use skein_data::{
     Answer, Condition, Control, ControlOp, Handover, MapChanges, Op, Output, Ownership, Rejection,
-    RosterChange, SLOTS, Verdict, Walk,
+    RosterChange, SLOTS, Verdict, Walk, Watched,
 };
 use skein_protocol::{MoveError, MoveOrder, Settings};
 
@@ -22,11 +22,52 @@ fn a_watch_notices_a_flush_from_before_its_keys_shard_was_added() -> TestResult 
         .world
         .move_slots(node("s0a")?, MoveOrder { first: 0, last: SLOTS - 1, to: 1, bytes_per_s: u64::MAX });
     cluster.run_until("s0a", "ends its order: Ok")?;
+    expect_conflict(&mut cluster, watched)
+}
 
+#[test]
+fn a_watch_notices_a_flush_whatever_befalls_the_first_move_to_its_keys_shard() -> TestResult {
+    for (fault, delays) in
+        ["flush", "crash", "cut", "rival"].into_iter().flat_map(|it| (0..40).map(move |n| (it, n)))
+    {
+        let mut cluster = TestCluster::new(Settings { listed_shards: vec![0, 1, 2], ..settings(2) })?;
+        let (source, target) = (node("s0a")?, node("s2a")?);
+        cluster.call("s0a", "flush")?;
+        let [Output::Version(watched)] = cluster.call("s0a", "watch x0")?[..] else {
+            return Err("no watch".into());
+        };
+        cluster.call("s0a", "set x0 a")?;
+        if fault != "flush" {
+            cluster.call("s0a", "flush")?;
+        }
+        cluster.world.change_roster(source, RosterChange::Add(2, vec!["s2".into()]));
+        cluster.run(500 * DELAY_US)?;
+        let order = MoveOrder { first: 0, last: SLOTS / 2 - 1, to: 2, bytes_per_s: u64::MAX };
+        cluster.world.move_slots(source, order);
+        cluster.run(delays * DELAY_US)?;
+        match fault {
+            "flush" => _ = cluster.call("s1b", "flush")?,
+            "crash" => cluster.world.crash(target, 100),
+            "cut" => cluster.world.cut(source, target, 4 * DELAY_US),
+            _ => cluster
+                .world
+                .move_slots(node("s1a")?, MoveOrder { first: SLOTS / 2, last: SLOTS - 1, ..order }),
+        }
+        while cluster.world.latest_map().slots(0).next().is_some() {
+            ensure(cluster.world.now_us() < 20_000_000, (fault, delays, cluster.world.move_results()))?;
+            cluster.run(500_000)?;
+            cluster.world.move_slots(source, order);
+        }
+        expect_conflict(&mut cluster, watched).map_err(|error| format!("{fault} after {delays}: {error}"))?;
+    }
+    Ok(())
+}
+
+fn expect_conflict(cluster: &mut TestCluster, watched: Watched) -> TestResult {
     let mut guarded = cluster.transaction(None, "get x0, set y0 b")?;
     guarded.steps[0].op = Op::Guard(Condition::Unchanged(watched));
     let ticket = cluster.world.submit(node("s0b")?, guarded).ok_or("it is down")?;
-    cluster.run(100 * DELAY_US)?;
+    cluster.run(1_000 * DELAY_US)?;
     let reply = cluster.world.reply(ticket);
     ensure(matches!(reply, Some(Ok(Answer::Rejected(Rejection::Conflict)))), reply)
 }
@@ -214,4 +255,26 @@ fn a_move_ends_once_its_target_has_been_removed() -> TestResult {
     cluster.world.take_away(1);
     cluster.run(2 * SECOND_US)?;
     ensure(cluster.world.move_results() == [Err(MoveError::Cancelled)], cluster.world.move_results())
+}
+
+#[test]
+fn due_keys_on_their_way_in_hold_up_neither_writers_nor_expiry() -> TestResult {
+    let mut settings = settings(2);
+    (settings.limits.expired_at_once, settings.limits.block_bytes) = (1, 16 << 10);
+    let (mut cluster, target) = (TestCluster::new(settings)?, node("s1a")?);
+    for number in 0..200 {
+        cluster.call("s0a", &format!("set due{number}x0 v for 6000"))?;
+        cluster.call("s0a", &format!("set later{number}x0 {}", "v".repeat(1_000)))?;
+    }
+    let order = MoveOrder { first: 0, last: SLOTS / 2 - 1, to: 1, bytes_per_s: 20_000 };
+    cluster.world.move_slots(node("s0a")?, order);
+    cluster.run(6_500_000)?;
+    let arrived = cluster.world.stored_deadlines(target);
+    ensure(arrived == 200, arrived)?;
+    for _ in 0..250 {
+        cluster.call("s1a", "set x1 a for 100")?;
+    }
+    cluster.run(1_000_000)?;
+    ensure(cluster.world.move_results().is_empty(), "the move has ended")?;
+    ensure(cluster.world.stored_deadlines(target) == arrived, "its own key stays")
 }
