@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Serialize, Serializer};
 use skein_config::{Address, ClusterId, Config, NodeConfig, Zone};
-use skein_data::{Move, Roster, ShardId};
+use skein_data::{Move, Roster, ShardId, SlotMap, SlotRange};
 use skein_monitoring::{Imbalance, NodeStatus, ShardList};
 use skein_protocol::{NodeId, Role};
 
@@ -33,6 +33,9 @@ pub struct ClusterStatus {
     pub cluster: ClusterId,
     /// Its shards, but for those that have been removed.
     pub shards: Shards<ShardStatus>,
+    /// The owners of the slots, by the latest move that any node knows of.
+    #[serde(skip)]
+    pub(crate) map: SlotMap,
     /// The shards that stand out.
     pub imbalance: Imbalance,
     /// What is wrong in its config, or in the credentials that reached it. Each node has its own warnings too.
@@ -145,7 +148,7 @@ impl RemoteCluster {
         if self.config == before { Ok(status) } else { self.refresh(timeout) }
     }
 
-    /// The id of each replica of `shard`, with its status if it answers.
+    /// The id of each replica of `shard`, with its status and its broken links if it answers.
     pub(crate) fn replicas_of(
         &self,
         shard: ShardId,
@@ -157,7 +160,7 @@ impl RemoteCluster {
             addresses,
             self.credentials.as_ref(),
             hyper::Method::GET,
-            "/status",
+            "/status?links",
             timeout,
         )?;
         let replicas = nodes.iter().zip(bodies).map(|(node, body)| {
@@ -165,6 +168,35 @@ impl RemoteCluster {
             (node.id.clone(), status.filter(|it| (it.cluster, &it.id) == (self.config.cluster, &node.id)))
         });
         Ok(replicas.collect())
+    }
+
+    /// The moves that the shard `forced` must not forget. Only its target may know of one, so a majority of every other shard must answer.
+    pub(crate) fn moves_known_beside(
+        &self,
+        status: &ClusterStatus,
+        forced: ShardId,
+    ) -> Result<Vec<SlotRange>, Error> {
+        let mut map = status.map.clone();
+        for other in status.shards.iter().filter(|other| other.id != forced && !other.is_serving()) {
+            let has_started = |node: &&NodeReport| node.status.as_ref().is_some_and(NodeStatus::has_started);
+            let started = Vec::from_iter(other.nodes.iter().filter(has_started));
+            if started.len() <= other.nodes.len() / 2 {
+                return Err(Error::MovesUnknown { forced, other: other.id });
+            }
+            for NodeReport { http, .. } in started {
+                let body = super::http::call(
+                    http,
+                    self.credentials.as_ref(),
+                    hyper::Method::GET,
+                    "/status?moves",
+                    super::TIMEOUT,
+                )?;
+                let told: NodeStatus =
+                    serde_json::from_slice(&body).map_err(|_| Error::NotSkein(http.clone()))?;
+                map = map.with_all(&told.moved_slots);
+            }
+        }
+        Ok(map.moved())
     }
 
     /// Every server's answer, in order. Only a few shards are asked for the whole map, which grows with each move.
@@ -241,7 +273,8 @@ impl ClusterStatus {
             shards[usize::from(owner)].slots.push([*slots.start(), *slots.end()]);
         }
         let imbalance = Imbalance::among(shards.iter().filter_map(|shard| shard.leader()?.status.as_ref()));
-        let mut status = Self { cluster: config.cluster, shards, imbalance, warnings: zone_warnings(config) };
+        let mut status =
+            Self { cluster: config.cluster, shards, map, imbalance, warnings: zone_warnings(config) };
         let answers = Vec::from_iter(status.nodes().flat_map(|node| &node.status));
         status.warnings.extend(super::differences::warnings(&answers));
         let leaving = status.latest_list().map(|(_, list)| list.leaving.clone()).unwrap_or_default();

@@ -25,7 +25,9 @@ const XINFO: Subcommands = Subcommands {
 
 pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
     let at_end = |reverse, limit| Some(StreamOp::at_end(reverse, limit));
-    let groups = |query| (plan.level >= Level::GROUPS).then_some(StreamOp::Groups(query));
+    let is_short = plan.level < Level::GROUPS;
+    let groups =
+        |old, new| (!is_short).then_some(StreamOp::Groups(if plan.level < Level::THIRD { old } else { new }));
     let (reads, shape) = match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
         (b"stream", [_]) => ([at_end(false, 1), at_end(true, 1)], StreamShape::Info),
         (b"stream", [_, full, options @ ..]) if is(full, "FULL") => {
@@ -37,12 +39,24 @@ pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
                 },
                 _ => return Err(Error::Syntax),
             };
-            ([at_end(false, limit), groups(GroupsQuery::Details(limit))], StreamShape::FullInfo)
+            (
+                [
+                    at_end(false, limit),
+                    groups(GroupsQuery::Details(limit), GroupsQuery::CountedDetails(limit)),
+                ],
+                StreamShape::FullInfo { is_short },
+            )
         }
         (b"stream", [_, ..]) => return Err(Error::Syntax),
-        (b"groups", [_]) => ([groups(GroupsQuery::Figures), None], StreamShape::Groups),
+        (b"groups", [_]) => (
+            [groups(GroupsQuery::Figures, GroupsQuery::CountedFigures), None],
+            StreamShape::Groups { is_short },
+        ),
         (b"consumers", names @ [_, _]) => {
-            Error::unless_active(Level::GROUPS, plan.level)?;
+            match is_short && plan.doubts_level {
+                true => plan.is_incomplete = true,
+                false => Error::unless_active(Level::GROUPS, plan.level)?,
+            }
             return groups::on_group(plan, names, GroupAction::Consumers, Form::Consumers);
         }
         _ => return XINFO.plan_fall_back(args[0]),
@@ -51,5 +65,6 @@ pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
         .into_iter()
         .chain(reads.into_iter().flatten())
         .try_for_each(|op| plan.push(args[1], op.into()))?;
+    plan.omits_groups |= shape.is_short() == Some(true);
     Ok(Shape::Stream(shape))
 }

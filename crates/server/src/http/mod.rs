@@ -9,6 +9,7 @@ mod metrics;
 mod moves;
 mod origin;
 mod probes;
+mod revocations;
 mod safe_to_stop;
 mod traces;
 mod turn;
@@ -63,6 +64,7 @@ pub(crate) async fn serve(
         .route("/resize", post(moves::resize))
         .route("/claim", post(claims::open))
         .route("/claim/withdraw/{generation}", post(claims::withdraw))
+        .route("/revoke/{shard}/{replica}/{generation}", post(revocations::serve))
         .route("/promote/{id}", post(promote))
         .route("/fault/{fault}", post(fault))
         .layer(Extension(Arc::<turn::Turn>::default()))
@@ -111,5 +113,10 @@ async fn fault(State(node): State<Arc<Observer>>, Path(fault): Path<String>) -> 
 }
 
 async fn status(State(node): State<Arc<Observer>>, RawQuery(query): RawQuery) -> Json<NodeStatus> {
-    Json(if query.is_some_and(|query| query == "brief") { node.status().brief() } else { node.status() })
+    Json(match query.as_deref() {
+        Some("brief") => node.status().brief(),
+        Some("moves") => node.status_with_moves().await,
+        Some("links") => node.status_with_links().await,
+        _ => node.status(),
+    })
 }
