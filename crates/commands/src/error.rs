@@ -113,7 +113,8 @@ pub(crate) enum Error {
     #[error("ERR at least 1 input key is needed for '{0}' command")]
     NoInputKeys(&'static str),
     #[error(
-        "ERR the command would read or copy too much: the limit is {MAX_OUTPUT_BYTES} bytes; nothing was applied"
+        "ERR the command would read or copy too much: the limits are {MAX_STEPS} operations and {MAX_OUTPUT_BYTES} \
+         bytes; nothing was applied"
     )]
     ProcedureTooLarge,
     #[error("{}", skein_data::PTTL_OF_TWO_SHARDS)]

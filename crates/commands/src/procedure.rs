@@ -65,7 +65,7 @@ impl Access<'_, '_> {
     /// Runs an operation and returns its output. The transaction commits only if the output is still the same then.
     pub fn read(&mut self, key: &[u8], op: impl Into<Op>) -> Result<Output, Error> {
         let step = self.step(key, op.into())?;
-        Ok(self.recorder.observe(step)?.unwrap_or(Output::Nil))
+        Ok(self.recorder.read(step)?.unwrap_or(Output::Nil))
     }
 
     /// Adds an operation whose output does not matter. That needs nothing from the key's shard before the commit.

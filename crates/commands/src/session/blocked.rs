@@ -3,12 +3,17 @@
 //! Each attempt is an ordinary transaction. The command takes effect in the one that finds something, and all others change nothing.
 //! In between it waits for a hint, and holds no lock.
 //!
-//! A pop of several keys first reads which of them exist. It then pops the first of those, on condition that those before it are still
+//! A command **looks** with a read before it **takes** with a write. A fault can delay a write until its client has gone, and one that
+//! was sent to an empty queue would then take what has been pushed since.
+//!
+//! A pop takes from the first key at which it has seen something, on condition that those before it are still
 //! missing. Unlike a procedure, that does not depend on which element comes out, so the workers of a busy queue do not fail each other.
 
+use std::collections::BTreeSet;
+
 use skein_data::{
-    Answer, AwaitedKey, Blob, CollectionOp, Condition, Key, Op, Output, Rejection, Step, StreamId, StreamOp,
-    Transaction, Want,
+    Answer, AwaitedKey, Blob, CollectionOp, Condition, GroupAction, Key, Level, Op, Output, Rejection, Step,
+    StepError, StreamId, StreamOp, Transaction, ValueType, Want,
 };
 
 use super::Request;
@@ -18,10 +23,17 @@ use crate::plan::{Goal, Plan, Waiting};
 /// The pause after a refused attempt doubles from the first to the second.
 const PAUSES_US: (u64, u64) = (20_000, 1_000_000);
 
+/// What a node keeps for each key of a blocked command, besides its name.
+const KEY_BYTES: usize = 512;
+
 pub(super) struct Blocked {
     goal: Goal,
     /// The attempt to make after a wait.
-    first_attempt: Transaction,
+    look: Transaction,
+    /// The attempt to make if that has seen something, unless it is a pop.
+    take: Transaction,
+    /// The keys that have become another type since it began to wait, by index. They count as having nothing.
+    mistyped: BTreeSet<usize>,
     /// For each stream, the id up to which it has nothing to give.
     passed: Vec<StreamId>,
     deadline_us: u64,
@@ -30,15 +42,17 @@ pub(super) struct Blocked {
     refusal: Option<Error>,
     has_found_nothing: bool,
     pause_us: u64,
+    /// Roughly the memory that its node needs for it.
+    pub size_bytes: usize,
     pub has_waited: bool,
     pub outlasts_refusals: bool,
 }
 
 #[derive(Clone, Copy)]
 enum Next {
-    Try,
-    /// Pop the key with this index.
-    Pop(usize),
+    Look,
+    /// A pop takes from the key with this index.
+    Take(usize),
     Wait,
     Pause,
 }
@@ -54,6 +68,13 @@ fn transaction<'a>(steps: impl Iterator<Item = (&'a Blob, Op)>) -> Transaction {
     Transaction { steps: (0..).zip(steps).map(step).collect(), token: None }
 }
 
+fn popped_type(pop: &Op) -> ValueType {
+    match pop {
+        Op::Collection(op) if matches!(**op, CollectionOp::List(_)) => ValueType::List,
+        _ => ValueType::SortedSet,
+    }
+}
+
 /// Whether an attempt with this answer has taken or found something.
 pub(super) fn has_items(answer: &Answer) -> bool {
     matches!(answer, Answer::Committed(outputs) if outputs.iter().any(|(_, it)| !it.items().is_empty()))
@@ -62,9 +83,14 @@ pub(super) fn has_items(answer: &Answer) -> bool {
 impl Blocked {
     pub fn new(plan: Plan, now_us: u64) -> Option<Self> {
         let (planned, Waiting { timeout_ms, goal }) = (plan.transaction, *plan.waiting?);
-        let first_attempt = match &goal {
-            Goal::Pop { keys, .. } => transaction(keys.iter().map(|key| (key, Op::Exists))),
-            Goal::Move(_) | Goal::ReadNew(_) => planned,
+        let has_peek = plan.level >= Level::THIRD;
+        let look = match &goal {
+            Goal::Pop { keys, .. } => transaction(keys.iter().map(|key| (key, Op::Type))),
+            Goal::Move(source) => transaction([(source, Op::Type)].into_iter()),
+            Goal::ReadNew(group) => transaction(planned.steps.iter().map(|Step { key, op, .. }| {
+                let peek = || StreamOp::on_group(group.clone(), GroupAction::Peek).into();
+                (&key.name, if has_peek && op.writes() { peek() } else { op.clone() })
+            })),
             Goal::Read { .. } => {
                 let reads = planned.steps.iter().map(|step| (&step.key.name, step.op.clone()));
                 let last_ids = planned.steps.iter().map(|step| (&step.key.name, StreamOp::LastId.into()));
@@ -73,11 +99,18 @@ impl Blocked {
         };
         let timeout_us = if timeout_ms == 0 { u64::MAX } else { timeout_ms.saturating_mul(1_000) };
         Some(Self {
+            size_bytes: look.steps.iter().map(|step| KEY_BYTES + 2 * step.key.name.len()).sum(),
+            take: if matches!(goal, Goal::Move(_) | Goal::ReadNew(_)) {
+                planned
+            } else {
+                Transaction::default()
+            },
             goal,
-            first_attempt,
+            look,
+            mistyped: BTreeSet::new(),
             passed: Vec::new(),
             deadline_us: now_us.saturating_add(timeout_us),
-            next: Next::Try,
+            next: Next::Look,
             refusal: None,
             has_found_nothing: false,
             pause_us: 0,
@@ -95,15 +128,22 @@ impl Blocked {
                 return Err(Unanswered::Refused(refusal));
             }
         }
-        if matches!((self.next, &self.goal), (Next::Try, Goal::Pop { keys, .. }) if keys.len() == 1) {
-            self.next = Next::Pop(0);
-        }
         let (keys, until_us) = match (self.next, &self.goal) {
-            (Next::Pop(at), Goal::Pop { keys, pop, .. }) => {
-                let guards = keys[..at].iter().map(|key| (key, Op::Guard(Condition::Absent)));
+            (Next::Take(at), Goal::Pop { keys, pop, .. }) => {
+                let as_seen =
+                    |at| if self.mistyped.contains(&at) { Condition::Exists } else { Condition::Absent };
+                let guards = (0..at).map(|at| (&keys[at], Op::Guard(as_seen(at))));
                 return Ok(Request::Run(transaction(guards.chain([(&keys[at], pop.clone())])).into()));
             }
-            (Next::Try | Next::Pop(_), _) => return Ok(Request::Run(self.first_attempt.clone().into())),
+            (Next::Take(_), _) => return Ok(Request::Run(self.take.clone().into())),
+            (Next::Look, _) => {
+                let mut look = self.look.clone();
+                if let Goal::Read { after, .. } = &self.goal {
+                    let failing = self.mistyped.iter().flat_map(|&at| [at, after.len() + at]);
+                    failing.for_each(|at| look.steps[at].op = Op::Type);
+                }
+                return Ok(Request::Run(look.into()));
+            }
             (Next::Wait, _) => {
                 let mut keys = self.awaited();
                 // Of a stream that is named twice, the lower id counts.
@@ -120,7 +160,8 @@ impl Blocked {
             }
             (Next::Pause, _) => (Vec::new(), self.deadline_us.min(now_us + self.pause_us)),
         };
-        (self.next, self.has_waited) = (Next::Try, true);
+        (self.next, self.has_waited) = (Next::Look, true);
+        self.mistyped.clear();
         Ok(Request::Wait { keys, until_us })
     }
 
@@ -144,22 +185,18 @@ impl Blocked {
     fn awaited(&self) -> Vec<AwaitedKey> {
         match &self.goal {
             Goal::Pop { keys, pop, .. } => {
-                let want = if matches!(pop, Op::Collection(op) if matches!(**op, CollectionOp::List(_))) {
-                    Want::Element
-                } else {
-                    Want::Member
-                };
+                let want = if popped_type(pop) == ValueType::List { Want::Element } else { Want::Member };
                 keys.iter().map(|key| (key.clone(), want.clone())).collect()
             }
             Goal::ReadNew(group) => self
-                .first_attempt
+                .look
                 .steps
                 .iter()
                 .map(|step| (step.key.name.clone(), Want::NewTo(group.clone())))
                 .collect(),
             Goal::Move(source) => vec![(source.clone(), Want::Element)],
             Goal::Read { .. } => {
-                let keys = self.first_attempt.steps.iter().map(|step| step.key.name.clone());
+                let keys = self.look.steps.iter().map(|step| step.key.name.clone());
                 keys.zip(self.passed.iter().copied().map(Want::EntryAfter)).collect()
             }
         }
@@ -174,20 +211,29 @@ impl Blocked {
                     (Some(refusal.clone()), (2 * pause_us).clamp(PAUSES_US.0, PAUSES_US.1));
                 Next::Pause
             }
-            (Ok(Answer::Rejected(Rejection::Conflict)), ..) => Next::Try,
-            (Ok(found @ Answer::Committed(outputs)), Next::Pop(at), Goal::Pop { keys, output, .. })
+            (Ok(Answer::Rejected(Rejection::Conflict)), ..) => Next::Look,
+            (_, _, Goal::Pop { .. }) if self.newly_mistyped(answer).is_some() => Next::Look,
+            (_, _, Goal::Read { after, .. }) if self.newly_mistyped(answer).is_some() => {
+                self.mistyped.extend(self.newly_mistyped(answer).map(|position| position % after.len()));
+                Next::Look
+            }
+            (Ok(found @ Answer::Committed(outputs)), Next::Take(at), Goal::Pop { keys, output, .. })
                 if has_items(found) =>
             {
                 let (_, popped) = outputs.last().expect("it has items");
                 return Some(Ok(Answer::Committed(vec![(0, output(keys[at].clone(), popped.clone()))])));
             }
             // The later keys may have elements.
-            (Ok(Answer::Committed(_)), Next::Pop(at), Goal::Pop { keys, .. }) if at + 1 < keys.len() => {
-                Next::Try
+            (Ok(Answer::Committed(_)), Next::Take(at), Goal::Pop { keys, .. }) if at + 1 < keys.len() => {
+                Next::Look
             }
             (Ok(nothing @ Answer::Committed(outputs)), ..) if !has_items(nothing) => {
-                match outputs.iter().position(|(_, exists)| *exists == Output::flag(true)) {
-                    Some(at) => Next::Pop(at),
+                match outputs.iter().position(|(_, seen)| self.is_worth_taking(seen)) {
+                    Some(at) => {
+                        self.mistyped =
+                            (0..at).filter(|&at| matches!(outputs[at].1, Output::Type(_))).collect();
+                        Next::Take(at)
+                    }
                     None => {
                         self.has_found_nothing = true;
                         self.note_last_ids(outputs);
@@ -200,13 +246,29 @@ impl Blocked {
         None
     }
 
+    /// The position of a step that has failed for its key's type. As in Redis, that is an error only until the command has blocked.
+    fn newly_mistyped(&self, answer: &Result<Answer, Error>) -> Option<usize> {
+        let Ok(Answer::Rejected(Rejection::Failed { error, position })) = answer else { return None };
+        (self.has_found_nothing && *error == StepError::WrongType).then_some(*position as usize)
+    }
+
+    /// Whether a look with this output leads to a take. That also gives the error for a wrong type.
+    fn is_worth_taking(&self, seen: &Output) -> bool {
+        match (seen, &self.goal) {
+            (Output::Type(_), _) if !self.has_found_nothing => true,
+            (Output::Type(found), Goal::Pop { pop, .. }) => *found == popped_type(pop),
+            (Output::Type(found), Goal::Move(_)) => *found == ValueType::List,
+            _ => *seen == Output::flag(true),
+        }
+    }
+
     /// `$` keeps the meaning that it had in the first attempt. And a last id whose entry has been deleted must not wake the command again.
     fn note_last_ids(&mut self, outputs: &[(u32, Output)]) {
         let Goal::Read { after, limit } = &mut self.goal else { return };
         let last_ids =
             outputs[after.len()..].iter().map(|(_, id)| id.string().and_then(|id| StreamId::parse(id, 0)));
         self.passed.clear();
-        for ((after, last_id), step) in after.iter_mut().zip(last_ids).zip(&mut self.first_attempt.steps) {
+        for ((after, last_id), step) in after.iter_mut().zip(last_ids).zip(&mut self.look.steps) {
             let last_id = last_id.unwrap_or_default();
             let after = *after.get_or_insert(last_id);
             step.op = StreamOp::after(after, *limit).into();

@@ -264,9 +264,13 @@ impl Session {
         self.reader.buffered_bytes() + preparing + self.pending_bytes() + self.output().len()
     }
 
-    /// The memory that its buffers and subscriptions take beside [that](Self::buffered_bytes), beyond the little that any session keeps.
+    /// The memory that its buffers, subscriptions and blocked command take beside [that](Self::buffered_bytes), beyond the little that any session keeps.
     pub fn spare_bytes(&self) -> usize {
-        self.reader.spare_bytes() + self.output.spare_bytes() + self.interpreter.subscribed_bytes()
+        let blocked_bytes = self.pipeline.blocked.as_ref().map_or(0, |blocked| blocked.size_bytes);
+        self.reader.spare_bytes()
+            + self.output.spare_bytes()
+            + self.interpreter.subscribed_bytes()
+            + blocked_bytes
     }
 
     /// The next thing for the node to do. Commands that need no shard are answered on the way.

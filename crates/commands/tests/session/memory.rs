@@ -109,7 +109,11 @@ impl Memory {
 
 fn assert_within_limits(Transaction { steps, token }: &Transaction) {
     assert!(token.is_some() || !steps.is_empty(), "an empty transaction left the session");
-    assert!(steps.len() <= MAX_STEPS && steps.iter().all(|step| step.key.name.len() <= MAX_KEY_BYTES));
+    let is_of_procedure = |position: u32| position.trailing_ones() >= 14;
+    let counted = steps
+        .iter()
+        .filter(|it| !(is_of_procedure(it.position) && matches!(it.op, skein_data::Op::Expect(_))));
+    assert!(counted.count() <= MAX_STEPS && steps.iter().all(|step| step.key.name.len() <= MAX_KEY_BYTES));
     let bytes: usize = steps.iter().map(|step| step.key.name.len() + step.op.payload_bytes()).sum();
     assert!(bytes <= MAX_TRANSACTION_BYTES);
 }

@@ -103,6 +103,8 @@ pub enum GroupAction {
         /// In any order.
         pending: Vec<PendingEntry>,
     },
+    /// Outputs 1 if any entry is new to the group, else 0. It needs [`Level::THIRD`](crate::Level::THIRD).
+    Peek,
 }
 
 /// Where a group is to go on reading.
@@ -179,14 +181,14 @@ pub struct ConsumerContents {
 
 impl GroupOp {
     pub(super) fn writes(&self) -> bool {
-        use GroupAction::{Check, Consumers, Pending, Summary};
-        !matches!(self.action, Check | Summary | Pending { .. } | Consumers)
+        use GroupAction::{Check, Consumers, Peek, Pending, Summary};
+        !matches!(self.action, Check | Summary | Pending { .. } | Consumers | Peek)
     }
 
     pub(super) fn payload_bytes(&self) -> usize {
         use GroupAction::*;
         let (consumer, elements) = match &self.action {
-            Check | Create { .. } | Move(_) | Destroy | Summary | Consumers => (None, 0),
+            Check | Create { .. } | Move(_) | Destroy | Summary | Consumers | Peek => (None, 0),
             AddConsumer(consumer) | RemoveConsumer(consumer) => (Some(consumer), 0),
             ReadNew { consumer, .. } | ReadAgain { consumer, .. } => (Some(consumer), 0),
             Acknowledge(ids) => (None, ids.len()),

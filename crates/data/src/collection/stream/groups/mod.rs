@@ -93,6 +93,7 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
                 self.tree.executor.charge((ELEMENT_OVERHEAD_BYTES * ids.len()) as u64)?;
                 group.release(self.tree, ids.clone()).map(Output::count)
             }
+            Peek => Ok(Output::flag(self.count_after(group.state.position.last_id, 1)? > 0)),
             Summary => group.summary(self.tree),
             Pending { first, last, limit, min_idle_ms, ref consumer } => {
                 let rows = group.pending(self.tree, consumer.as_ref(), (first, last, limit), |entry| {
