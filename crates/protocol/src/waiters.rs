@@ -16,12 +16,18 @@ pub(crate) const RENEWAL_US: u64 = 1_000_000;
 /// A message ends with the wait that takes it to this size.
 const MESSAGE_BYTES: usize = 32 << 10;
 
+/// A renewal pauses for [`RENEWAL_PAUSE_US`] after the waiter that takes it to this many keys.
+const RENEWED_AT_ONCE: usize = 4_096;
+const RENEWAL_PAUSE_US: u64 = 2_000;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Waiters {
     all: BTreeMap<WaiterId, Waiter>,
     /// The map by which the leaders were told.
     slots: Option<SlotMap>,
     renewal_us: u64,
+    /// Where the renewal goes on then.
+    renew_from: WaiterId,
     unsent: BTreeMap<ShardId, Vec<Wait>>,
 }
 
@@ -62,11 +68,22 @@ impl Waiters {
     }
 
     pub fn on_leader_found(&mut self, shard: ShardId, cx: &mut Context) {
-        self.repeat(|owner| owner == shard, cx);
+        self.repeat((0, usize::MAX), |owner| owner == shard, cx);
     }
 
-    fn repeat(&mut self, is_due: impl Fn(ShardId) -> bool, cx: &mut Context) {
-        for (&waiter, Waiter { keys, .. }) in self.all.iter().filter(|(_, waiter)| !waiter.is_trying) {
+    /// Returns the waiter before which it has stopped, if it has had `enough` keys.
+    fn repeat(
+        &mut self,
+        (first, mut enough): (WaiterId, usize),
+        is_due: impl Fn(ShardId) -> bool,
+        cx: &mut Context,
+    ) -> Option<WaiterId> {
+        for (&waiter, Waiter { keys, .. }) in self.all.range(first..).filter(|(_, waiter)| !waiter.is_trying)
+        {
+            if enough == 0 {
+                return Some(waiter);
+            }
+            enough = enough.saturating_sub(keys.len());
             cx.count_steps(keys.len());
             for (key, want) in keys {
                 let shard = cx.settings.slots.shard_of(key);
@@ -79,6 +96,7 @@ impl Waiters {
                 }
             }
         }
+        None
     }
 
     #[inline]
@@ -89,9 +107,13 @@ impl Waiters {
     }
 
     fn tell_leaders(&mut self, directory: &mut Directory, cx: &mut Context) {
-        if cx.now_us >= self.renewal_us || self.slots.as_ref() != Some(&cx.settings.slots) {
-            (self.renewal_us, self.slots) = (cx.now_us + RENEWAL_US, Some(cx.settings.slots.clone()));
-            self.repeat(|_| true, cx);
+        if self.slots.as_ref() != Some(&cx.settings.slots) {
+            (self.renewal_us, self.renew_from, self.slots) = (0, 0, Some(cx.settings.slots.clone()));
+        }
+        if cx.now_us >= self.renewal_us {
+            let rest = self.repeat((self.renew_from, RENEWED_AT_ONCE), |_| true, cx);
+            self.renew_from = rest.unwrap_or(0);
+            self.renewal_us = cx.now_us + if rest.is_some() { RENEWAL_PAUSE_US } else { RENEWAL_US };
             // Only an empty request is always answered. It shows whether the leader has fallen silent.
             self.unsent.keys().for_each(|&shard| directory.ask(shard, Request::Await(Vec::new()), cx));
         }
@@ -105,5 +127,28 @@ impl Waiters {
                 cx.send(directory.leader(shard), Request::Await(some.to_vec()));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::Want;
+
+    use super::*;
+    use crate::{NodeId, Now, Settings};
+
+    #[test]
+    fn a_renewal_names_every_waiter_and_only_some_in_each_turn() {
+        let settings = Settings::new(SlotMap::even(1), 1);
+        let mut cx = Context::new(NodeId { shard: 0, replica: 0 }, settings, Now::default());
+        let (mut waiters, mut directory, mut steps) = (Waiters::default(), Directory::default(), Vec::new());
+        (0..2 * RENEWED_AT_ONCE as u64 + 1)
+            .for_each(|id| waiters.set(id, vec![("k".into(), Want::Element)], &cx));
+        while cx.now_us < RENEWAL_US {
+            waiters.advance(&mut directory, &mut cx);
+            steps.push(std::mem::take(&mut cx.steps) as usize);
+            cx.now_us = waiters.wake_us();
+        }
+        assert_eq!(steps, [RENEWED_AT_ONCE, RENEWED_AT_ONCE, 1]);
     }
 }

@@ -7,6 +7,11 @@ use super::pipeline::Pipeline;
 use super::{Phase, RequestId, Session};
 
 impl Session {
+    /// Whether its first command is a blocking one that has begun.
+    pub fn is_blocking(&self) -> bool {
+        self.pipeline.blocked.is_some()
+    }
+
     /// Whether its first command has made a [`Request::Wait`](super::Request::Wait), and has not been answered.
     pub fn has_waited(&self) -> bool {
         self.pipeline.blocked.as_ref().is_some_and(|blocked| blocked.has_waited)

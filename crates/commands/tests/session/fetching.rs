@@ -131,3 +131,25 @@ fn a_session_is_idle_again_after_a_script_that_a_move_has_made_forget_its_record
     session.consume(session.output().len());
     assert!(session.is_idle());
 }
+
+#[test]
+fn each_read_of_a_procedure_counts_as_one_operation() {
+    let of_keys = |command: &str, count: usize| {
+        let keys = Vec::from_iter((0..count).map(|number| format!("k{number}")));
+        ask(
+            &mut Memory::default(),
+            &Vec::from_iter(command.split(' ').chain(keys.iter().map(String::as_str))),
+        )
+    };
+    assert_eq!(of_keys("SUNION", 4_990), "*0");
+    assert_eq!(of_keys("BITOP OR all", 9_990), ":0");
+    assert!(of_keys("SUNION", 5_001).contains("10000 operations"));
+}
+
+#[test]
+fn the_keys_of_a_blocked_command_count_as_its_clients_memory() {
+    let mut session = Session::new(1);
+    session.receive(&encode(&[&["BLPOP"], &["k"; 1_000][..], &["0"]].concat()));
+    assert!(session.poll_request(&Memory::default()).is_some());
+    assert!(session.spare_bytes() > 500_000);
+}

@@ -55,7 +55,7 @@ impl<H: Host> Clients<H> {
         let mut taken_up_us = pending.arrived_us;
         if request.writes_without_token() {
             let client = client.as_mut().filter(|client| client.tokenless.may_start())?;
-            if client.wait.is_some() && client.has_gone() {
+            if client.session.is_blocking() && client.has_gone() {
                 return None;
             }
             if let Some(stamp_us) = pending.stamp_us {

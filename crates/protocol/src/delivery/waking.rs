@@ -20,14 +20,31 @@ const KEPT_US: u64 = 3 * RENEWAL_US;
 /// A node that has not said by then what came of a wake-up may be dead. Its waiters at that key then make way, until it names them again.
 const PATIENCE_US: u64 = 250_000;
 
+/// The memory for the waiters of all nodes. One that finds no room is woken every [`RENEWAL_US`] instead, to look for itself.
+const MAX_BYTES: usize = 256 << 20;
+/// Roughly what a [`Line`] takes, and each waiter in it, besides the key.
+const LINE_BYTES: usize = 2 << 10;
+const WAITER_BYTES: usize = 256;
+
+/// The most keys that are looked at in one turn.
+const LOOKS_PER_TURN: usize = 1_024;
+
 type Who = (NodeId, WaiterId);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct AwaitedKeys {
     lines: Map<Blob, Line>,
-    to_look_at: Vec<Blob>,
+    to_look_at: VecDeque<Blob>,
+    looked_us: u64,
     /// When the patience with each wake-up ends.
     woken: VecDeque<(u64, Blob, Who)>,
+    /// The nodes whose links have closed since they last named a waiter. They get no patience.
+    lost: BTreeSet<NodeId>,
+    /// What the lines take.
+    bytes: usize,
+    /// Those that have found no room, and when they are woken.
+    turned_away: BTreeSet<Who>,
+    poll_us: u64,
     arrivals: u64,
     tidy_us: u64,
 }
@@ -86,6 +103,11 @@ fn places(want: Want) -> Range<(Want, u64)> {
 }
 
 impl Line {
+    /// An empty one is about to be removed.
+    fn size_bytes(&self, key: &Blob) -> usize {
+        self.waiters.len().min(1) * (LINE_BYTES + key.len()) + self.waiters.len() * WAITER_BYTES
+    }
+
     fn remove(&mut self, who: Who) -> Option<Waiter> {
         self.waiters.remove(&who).inspect(|waiter| {
             self.asleep.remove(&waiter.place);
@@ -105,9 +127,9 @@ impl Line {
         });
     }
 
-    fn ask_for_look(&mut self, key: &Blob, to_look_at: &mut Vec<Blob>) {
+    fn ask_for_look(&mut self, key: &Blob, to_look_at: &mut VecDeque<Blob>) {
         if !std::mem::replace(&mut self.needs_look, true) {
-            to_look_at.push(key.clone());
+            to_look_at.push_back(key.clone());
         }
     }
 
@@ -145,11 +167,20 @@ impl Line {
 impl AwaitedKeys {
     pub fn on_waits(&mut self, from: NodeId, waits: Vec<Wait>, cx: &mut Context) {
         cx.count_steps(waits.len());
+        self.lost.remove(&from);
         let (mut strays, is_probe) = (Vec::new(), waits.is_empty());
         for Wait { waiter, key, mut want } in waits {
             // Its node has missed the news of a move. An attempt will find the new owner.
             strays.extend(want.take_if(|_| cx.settings.slots.shard_of(&key) != cx.me.shard).map(|_| waiter));
-            let (who, line) = ((from, waiter), self.lines.entry(key.clone()).or_default());
+            let who = (from, waiter);
+            let known = self.lines.get(&key);
+            if !known.is_some_and(|line| line.waiters.contains_key(&who))
+                && (want.is_none() || self.bytes >= MAX_BYTES)
+            {
+                self.turned_away.extend(want.map(|_| who));
+                continue;
+            }
+            let line = self.lines.entry(key.clone()).or_default();
             let is_unchanged =
                 |old: &&mut Waiter| old.due_us.is_none() && Some(&old.place.0) == want.as_ref();
             if let Some(old) = line.waiters.get_mut(&who).filter(is_unchanged) {
@@ -157,6 +188,7 @@ impl AwaitedKeys {
                 continue;
             }
             self.arrivals += 1;
+            self.bytes -= line.size_bytes(&key);
             let arrival = line.remove(who).map_or(self.arrivals, |old| old.place.1);
             if let Some(Want::NewTo(group)) = &want {
                 line.groups.entry(group.clone()).or_default();
@@ -165,11 +197,16 @@ impl AwaitedKeys {
                 line.waiters.insert(who, Waiter { place: place.clone(), named_us: cx.now_us, due_us: None });
                 line.asleep.insert(place, who);
             }
+            self.bytes += line.size_bytes(&key);
             line.ask_for_look(&key, &mut self.to_look_at);
         }
         if is_probe || !strays.is_empty() {
             cx.send(from, Notice::Ready(strays));
         }
+    }
+
+    pub fn on_lost(&mut self, node: NodeId) {
+        self.lost.insert(node);
     }
 
     #[inline]
@@ -196,7 +233,10 @@ impl AwaitedKeys {
     }
 
     pub fn wake_us(&self) -> u64 {
-        self.woken.front().filter(|_| !self.lines.is_empty()).map_or(u64::MAX, |(due_us, ..)| *due_us)
+        let polls = (!self.turned_away.is_empty()).then_some(self.poll_us);
+        let looks = (!self.to_look_at.is_empty()).then_some(self.looked_us + 1);
+        let dues = self.woken.front().map(|(due_us, ..)| *due_us).into_iter().chain(polls).chain(looks);
+        dues.min().filter(|_| !self.lines.is_empty()).unwrap_or(u64::MAX)
     }
 
     fn drop_silent(&mut self, cx: &mut Context) {
@@ -205,17 +245,21 @@ impl AwaitedKeys {
             if let Some(line) = self.lines.get_mut(&key)
                 && line.waiters.get(&who).is_some_and(|waiter| waiter.due_us == Some(due_us))
             {
+                self.bytes -= line.size_bytes(&key);
                 line.remove_all(|(node, _), _| node == who.0, cx);
+                self.bytes += line.size_bytes(&key);
                 line.ask_for_look(&key, &mut self.to_look_at);
             }
         }
         if now_us >= self.tidy_us {
             self.tidy_us = now_us + KEPT_US;
-            self.lines.retain(|_, line| {
+            self.bytes = 0;
+            self.lines.retain(|key, line| {
                 line.remove_all(
                     |_, waiter| waiter.due_us.is_none() && now_us > waiter.named_us + KEPT_US,
                     cx,
                 );
+                self.bytes += line.size_bytes(key);
                 !line.waiters.is_empty()
             });
         }
@@ -224,7 +268,15 @@ impl AwaitedKeys {
     fn wake(&mut self, data: &impl View, cx: &mut Context) {
         self.drop_silent(cx);
         let mut notices = BTreeMap::<NodeId, Vec<WaiterId>>::new();
-        for key in self.to_look_at.drain(..) {
+        if cx.now_us >= self.poll_us {
+            self.poll_us = cx.now_us + RENEWAL_US;
+            cx.count_steps(self.turned_away.len());
+            for (node, waiter) in std::mem::take(&mut self.turned_away) {
+                notices.entry(node).or_default().push(waiter);
+            }
+        }
+        self.looked_us = cx.now_us;
+        for key in self.to_look_at.drain(..LOOKS_PER_TURN.min(self.to_look_at.len())) {
             let Some(line) = self.lines.get_mut(&key).filter(|line| !line.waiters.is_empty()) else {
                 self.lines.remove(&key);
                 continue;
@@ -242,7 +294,11 @@ impl AwaitedKeys {
                 let waiter = line.waiters.get_mut(&who).expect("whoever sleeps is a waiter");
                 line.asleep.remove(&waiter.place);
                 line.awake.insert(waiter.place.clone());
-                self.woken.push_back((*waiter.due_us.insert(cx.now_us + PATIENCE_US), key.clone(), who));
+                if self.lost.contains(&who.0) {
+                    self.woken.push_front((*waiter.due_us.insert(cx.now_us + 1), key.clone(), who));
+                } else {
+                    self.woken.push_back((*waiter.due_us.insert(cx.now_us + PATIENCE_US), key.clone(), who));
+                }
                 notices.entry(who.0).or_default().push(who.1);
             }
         }
@@ -257,5 +313,39 @@ impl Scheduler {
         if !self.awaited.lines.is_empty() {
             self.awaited.wake(&self.overlay.over(store), cx);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::{Record, SlotMap};
+
+    use super::*;
+    use crate::{Message, Now, Settings};
+
+    #[test]
+    fn a_crowd_takes_bounded_memory_and_turns_and_the_rest_of_it_looks_for_itself() {
+        let me = NodeId { shard: 0, replica: 0 };
+        let mut cx = Context::new(me, Settings::new(SlotMap::even(1), 1), Now::default());
+        let (mut awaited, most) = (AwaitedKeys::default(), (MAX_BYTES / LINE_BYTES) as u64);
+        let waits = |want: Option<Want>| {
+            Vec::from_iter((0..=most).map(|waiter| Wait {
+                waiter,
+                key: waiter.to_string().into(),
+                want: want.clone(),
+            }))
+        };
+        awaited.on_waits(me, waits(Some(Want::Element)), &mut cx);
+        assert!(awaited.lines.len() as u64 <= most);
+
+        cx.steps = 0;
+        awaited.tidy_us = u64::MAX;
+        awaited.wake(&BTreeMap::<Key, Record>::new(), &mut cx);
+        assert!(cx.steps < most / 4 && awaited.wake_us() <= cx.now_us + 1);
+        let woken = cx.loopback.pop_back();
+        assert!(matches!(woken, Some(Message::Notice(Notice::Ready(woken))) if woken.contains(&most)));
+
+        awaited.on_waits(me, waits(None), &mut cx);
+        assert_eq!(awaited.bytes, 0);
     }
 }

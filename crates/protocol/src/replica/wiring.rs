@@ -63,6 +63,7 @@ impl Replica {
                 }
             }
             Input::PeerLost(peer) => {
+                self.scheduler.iter_mut().for_each(|scheduler| scheduler.awaited.on_lost(peer));
                 // Every node of the cluster may have had a link to it. Were they all to look for its successor, their
                 // probes would hold up the election. One that has no work finds out when it next sends something.
                 let is_peer = peer.shard == cx.me.shard;

@@ -136,6 +136,77 @@ fn a_client_that_leaves_between_its_look_and_its_pop_takes_nothing() -> TestResu
 }
 
 #[test]
+fn a_client_that_leaves_during_a_fault_takes_nothing_that_comes_later() -> TestResult {
+    for (wait, give, take) in [
+        ("BLPOP b 0", "RPUSH b job", "LPOP b"),
+        ("BLPOP a b 0", "RPUSH b job", "LPOP b"),
+        ("BZPOPMIN b 0", "ZADD b 1 job", "ZPOPMIN b"),
+        ("BLMOVE b f LEFT LEFT 0", "RPUSH b job", "LPOP b"),
+        (
+            "XREADGROUP GROUP g gone BLOCK 0 NOACK STREAMS {b}s >",
+            "XADD {b}s 1 job 1",
+            "XREADGROUP GROUP g next STREAMS {b}s >",
+        ),
+    ] {
+        let mut stage = Stage::new()?;
+        let gone = stage.send("s2b", "XGROUP CREATE {b}s g $ MKSTREAM")?;
+        stage.cluster.world.hold(node("s2b")?, node("s0a")?, 50_000);
+        stage.sessions.send(gone, &format!("{wait}\r\n"));
+        stage.run(10)?;
+        stage.sessions.leave(gone, Leaving::Closes);
+        stage.run(10)?;
+        stage.send("s0a", give)?;
+        stage.run(500)?;
+        let next = stage.send("s0a", take)?;
+        let replies = stage.sessions.replies(next);
+        ensure(matches!(replies, [reply] if reply.text.contains("job")), (wait, replies))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_waiter_passes_over_a_key_that_has_become_another_type() -> TestResult {
+    for (wait, give, reply) in [
+        ("BLPOP a c b 0", "RPUSH b x", "*2 $1 b $1 x"),
+        ("BZPOPMIN a b c 0", "ZADD b 1 x", "*3 $1 b $1 x $1 1"),
+        ("XREAD BLOCK 0 STREAMS a b c $ $ $", "XADD b 5 f v", "*1 *2 $1 b *1 *2 $3 5-0 *2 $1 f $1 v"),
+    ] {
+        let mut stage = Stage::new()?;
+        let worker = stage.send("s2b", wait)?;
+        stage.send("s1c", "MSET a 1 c 1")?;
+        stage.send("s1c", give)?;
+        stage.expect(worker, &[reply])?;
+        let late = stage.send("s2b", wait)?;
+        stage.expect(late, &["-WRONGTYPE Operation against a key holding the wrong kind of value"])?;
+    }
+    Ok(())
+}
+
+fn push_reaches_the_waiter_behind_a_failed_shard(links_close: bool) -> TestResult {
+    let (mut stage, failing) = (Stage::new()?, ["s2a", "s2b", "s2c"]);
+    failing.iter().try_for_each(|name| stage.send(name, "BLPOP b 0").map(drop))?;
+    let alive = stage.send("s1b", "BLPOP b 0")?;
+    for name in failing {
+        stage.cluster.world.crash(node(name)?, 0);
+        if links_close {
+            stage.cluster.world.hint_lost(node("s0a")?, node(name)?, 1_000);
+        }
+    }
+    stage.push_reaches(alive, 0)
+}
+
+#[test]
+fn the_waiters_of_a_killed_shard_hold_up_nobody() -> TestResult {
+    push_reaches_the_waiter_behind_a_failed_shard(true)
+}
+
+#[test]
+#[should_panic(expected = "the job is late")]
+fn the_waiters_of_a_silent_shard_hold_up_nobody() {
+    push_reaches_the_waiter_behind_a_failed_shard(false).expect("the job is late");
+}
+
+#[test]
 fn the_waiters_of_a_dead_node_hold_up_the_others_only_once() -> TestResult {
     let mut stage = Stage::new()?;
     (0..5).try_for_each(|_| stage.send("s2b", "BLPOP b 0").map(drop))?;

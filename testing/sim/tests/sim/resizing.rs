@@ -5,6 +5,7 @@ use skein_data::{
     RosterChange, SLOTS, Verdict, Walk, Watched,
 };
 use skein_protocol::{MoveError, MoveOrder, Settings};
+use skein_sim::world::Conditions;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -261,7 +262,8 @@ fn a_move_ends_once_its_target_has_been_removed() -> TestResult {
 fn due_keys_on_their_way_in_hold_up_neither_writers_nor_expiry() -> TestResult {
     let mut settings = settings(2);
     (settings.limits.expired_at_once, settings.limits.block_bytes) = (1, 16 << 10);
-    let (mut cluster, target) = (TestCluster::new(settings)?, node("s1a")?);
+    let (mut cluster, target) =
+        (TestCluster::under(settings, Conditions::exact(DELAY_US).with_disk_latency(200))?, node("s1a")?);
     for number in 0..200 {
         cluster.call("s0a", &format!("set due{number}x0 v for 6000"))?;
         cluster.call("s0a", &format!("set later{number}x0 {}", "v".repeat(1_000)))?;
