@@ -1,10 +1,10 @@
 //! Upgrade fixtures: the folders of local clusters that earlier releases wrote, which every later one must open whole.
 //!
 //! Each is an archive under `fixtures/`, with `cluster.toml`, the nodes' folders, and [what clients were told](Expected). The
-//! test `upgrades` of `skein-cli` opens them all. **Never change or remake a fixture.** To add those of a new disk format:
+//! test `upgrades` of `skein-cli` opens them all. **Never change or remake a fixture.** To add those of a release:
 //!
 //! ```sh
-//! cargo run -p skein-upgrade -- --skein RELEASED_BINARY --to testing/upgrade/fixtures/format-N
+//! cargo run -p skein-upgrade -- --skein RELEASED_BINARY --level L --to testing/upgrade/fixtures/format-N-level-L killed backed-up
 //! ```
 
 use std::collections::BTreeMap;
@@ -18,6 +18,13 @@ use skein_cluster::resp::Reply;
 /// The file in an archive that holds [`Expected`].
 pub const EXPECTED_FILE: &str = "expected.json";
 
+/// The place of the backups in the archive `backed-up`.
+pub const BACKUPS: &str = "backups";
+/// Its export, which has the keys of the last [moment](Expected::moments).
+pub const EXPORT: &str = "export.json";
+/// The only key that was written after those, and after the [cursor](Expected::cursor).
+pub const LAST_KEY: &str = "last";
+
 /// What the clients of a fixture's cluster knew when it ended. Old archives hold this, so a new field needs a default.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Expected {
@@ -29,6 +36,12 @@ pub struct Expected {
     pub answered: Vec<Answered>,
     /// The load that ran until the end.
     pub transfers: Vec<Transfer>,
+    /// The Unix time and the keys of each backup.
+    #[serde(default)]
+    pub moments: Vec<(u64, BTreeMap<String, Dump>)>,
+    /// A cursor of the feed.
+    #[serde(default)]
+    pub cursor: String,
 }
 
 /// All that a client can see of a key.
@@ -68,10 +81,11 @@ pub struct Transfer {
     pub commits: Option<bool>,
 }
 
-/// The archive called `name` of each disk format.
+/// The archive called `name` of each disk format and level that has one.
 pub fn archives(name: &str) -> Result<Vec<PathBuf>> {
     let formats = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures"))?;
-    formats.map(|format| Ok(format?.path().join(format!("{name}.tar.zst")))).collect()
+    let paths = formats.map(|format| Ok(format?.path().join(format!("{name}.tar.zst"))));
+    Ok(paths.collect::<Result<Vec<_>>>()?.into_iter().filter(|path| path.exists()).collect())
 }
 
 /// Unpacks an archive as the local cluster `dir`.
@@ -91,6 +105,14 @@ pub fn strings(reply: Reply) -> Result<Vec<String>> {
     items.into_iter().map(string).collect()
 }
 
+/// The strings and numbers in a reply, however they are nested.
+fn leaves(reply: Reply) -> Vec<Reply> {
+    match reply {
+        Reply::Array(items) => items.into_iter().flat_map(leaves).collect(),
+        leaf => vec![leaf],
+    }
+}
+
 impl Dump {
     /// Reads a key that exists.
     pub fn of(key: &str, mut ask: impl FnMut(String) -> Result<Reply>) -> Result<Self> {
@@ -101,9 +123,15 @@ impl Dump {
             "hash" => (format!("HKEYS {key}"), Some("HMGET")),
             "set" => (format!("SMEMBERS {key}"), Some("SMISMEMBER")),
             "zset" => (format!("ZRANGE {key} 0 -1"), Some("ZMSCORE")),
+            "stream" => (format!("XRANGE {key} - +"), None),
             other => bail!("the type of {key} is {other}"),
         };
-        let mut elements = strings(ask(listing)?)?;
+        let mut listed = leaves(ask(listing)?);
+        // These are the streams of `groups.txt`.
+        if key.ends_with(":jobs") {
+            listed.extend(leaves(ask(format!("XPENDING {key} g"))?));
+        }
+        let mut elements = strings(Reply::Array(listed))?;
         if matches!(kind.as_str(), "hash" | "set") {
             elements.sort();
         }

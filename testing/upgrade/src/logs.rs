@@ -6,7 +6,7 @@ use std::fmt::Write;
 use anyhow::{Result, anyhow, ensure};
 use serde_reflection::{ContainerFormat, Samples, Tracer, TracerConfig};
 use skein_cluster::LocalCluster;
-use skein_data::{self as data, Op, Part};
+use skein_data::{self as data, Level, Op, Part};
 use skein_protocol::{Entry, Proposed, TxnId};
 use skein_storage::DataDir;
 use skein_upgrade::Expected;
@@ -15,6 +15,13 @@ use crate::transfers::kind_of;
 
 /// A script is replaced by its steps, and of a walk only the taking of its snapshot is logged.
 const NOT_LOGGED: [&str; 3] = ["Op::Eval", "KeySource::Store", "KeySource::Snapshot"];
+
+/// No fixture has these, for the workload does not lead to them.
+const NOT_REACHED: [&str; 5] =
+    ["Op::Control", "ControlOp::Begin", "Expected::Success", "Op::ReadTime", "Op::RequireBefore"];
+
+/// What the first release's fixture has. Later ones no longer log some of it.
+const IN_FIRST_FIXTURE: &str = include_str!("../fixtures/format-10/killed.txt");
 
 /// The longest log of each shard.
 pub struct Logs(Vec<Log>);
@@ -79,7 +86,7 @@ impl Logs {
     }
 
     /// Lists the variants that will be replayed. Fails if one of an operation or of an entry is missing.
-    pub fn describe_operations(&self) -> Result<String> {
+    pub fn describe_operations(&self, level: Level) -> Result<String> {
         let (mut tracer, mut samples) = (Tracer::new(TracerConfig::default()), Samples::new());
         let (mut text, mut found) = (String::new(), BTreeSet::new());
         for (shard, log) in self.0.iter().enumerate() {
@@ -113,7 +120,10 @@ impl Logs {
             )?;
         }
         found.extend(variants(tracer));
-        let all = all_variants().map_err(|error| anyhow!("{error}"))?;
+        let mut all = all_variants().map_err(|error| anyhow!("{error}"))?;
+        all.retain(|it| !IN_FIRST_FIXTURE.lines().any(|line| line == it));
+        all.retain(|it| !NOT_REACHED.contains(&it.as_str()));
+        all.retain(|it| level >= Level::GROUPS || it != "Contents::StreamWithGroups");
         let missing = Vec::from_iter(all.difference(&found).filter(|it| !NOT_LOGGED.contains(&it.as_str())));
         ensure!(missing.is_empty(), "no log has {missing:?}");
         Ok(format!("{text}\nVariants in those entries:\n{}\n", Vec::from_iter(found).join("\n")))
@@ -147,8 +157,7 @@ impl Logs {
             ("true-after-write", "answered"),
             ("dated-one-pttl", "dated"),
             ("dated-two-ttls", "dated"),
-            ("dated-two-pttls", "dated"),
-            ("dated-two-pttls", "proposed by both shards"),
+            ("dated-one-pttl", "proposed by both shards"),
         ] {
             ensure!(counts.contains_key(&wanted), "the kill missed {wanted:?}, so try again.{text}");
         }
@@ -172,6 +181,7 @@ fn all_variants() -> serde_reflection::Result<BTreeSet<String>> {
     }
     trace!(Condition Deadline End Boundary Span OnOverflow KeySource Contents);
     trace!(HashOp SetOp SortedSetOp ListOp CollectionOp StringOp ExpiryOp TokenUse);
+    trace!(Inspect);
     tracer.trace_simple_type::<data::script::Expected>()?;
     tracer.trace_simple_type::<Op>()?;
     let mut all = variants(tracer);

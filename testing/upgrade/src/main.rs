@@ -1,5 +1,6 @@
 //! Makes the upgrade fixtures of one release.
 
+mod backups;
 mod client;
 mod logs;
 mod transfers;
@@ -13,7 +14,8 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::Parser;
 use skein_cluster::{CONFIG_FILE, ClusterStatus, LocalCluster, Ports, Spec};
-use skein_upgrade::{EXPECTED_FILE, Expected};
+use skein_data::Level;
+use skein_upgrade::{BACKUPS, EXPECTED_FILE, EXPORT, Expected};
 
 use crate::client::{Client, TIMEOUT};
 use crate::transfers::{DELAY, Ending, Load, kill_all};
@@ -31,12 +33,22 @@ struct Options {
     /// A new folder for the archives.
     #[arg(long)]
     to: PathBuf,
+    /// The level at which the clusters run.
+    #[arg(long)]
+    level: u16,
+    /// Which archives to make.
+    #[arg(required = true, value_parser = SCENARIOS.map(|(name, _)| name))]
+    names: Vec<String>,
 }
 
 /// Fills a cluster and ends it. Returns what its clients know, and a description of its logs.
 type Scenario = fn(&Site) -> Result<(Expected, String)>;
 
+const SCENARIOS: [(&str, Scenario); 4] =
+    [("killed", killed), ("stopped", stopped), ("flushed", flushed), ("backed-up", backups::backed_up)];
+
 struct Site {
+    level: Level,
     dir: PathBuf,
     skein: PathBuf,
     ports: Ports,
@@ -45,7 +57,7 @@ struct Site {
 impl Site {
     fn configure(&self, memory: ByteSize, delay: Duration) -> Result<LocalCluster> {
         let (port, memory, delay) = (Some(self.ports.first()), Some(memory), Some(delay));
-        let spec = Spec { shards: Some(3), port, memory, delay, ..Spec::default() };
+        let spec = Spec { shards: Some(3), port, memory, delay, level: Some(self.level), ..Spec::default() };
         Ok(LocalCluster::create(&self.dir, &spec)?.with_program(&self.skein))
     }
 
@@ -59,13 +71,17 @@ impl Site {
 }
 
 fn main() -> Result<()> {
-    let Options { skein, to } = Options::parse();
+    let Options { skein, to, level, names } = Options::parse();
     ensure!(!to.exists(), "{} exists, and a fixture is never remade", to.display());
     let scratch = tempfile::tempdir()?;
     fs::create_dir_all(&to)?;
-    for (name, scenario) in [("killed", killed as Scenario), ("stopped", stopped), ("flushed", flushed)] {
-        let site =
-            Site { dir: scratch.path().join(name), skein: skein.canonicalize()?, ports: Ports::reserve(9)? };
+    for (name, scenario) in SCENARIOS.into_iter().filter(|(name, _)| names.iter().any(|it| it == name)) {
+        let site = Site {
+            level: Level(level),
+            dir: scratch.path().join(name),
+            skein: skein.canonicalize()?,
+            ports: Ports::reserve(9)?,
+        };
         let cluster = site.configure(CHECKPOINTING, Duration::ZERO)?;
         let _guard = cluster.guard()?;
         let (expected, contents) = scenario(&site).context(name)?;
@@ -93,7 +109,7 @@ fn stopped(site: &Site) -> Result<(Expected, String)> {
     workload::record_keys(&cluster, &mut expected)?;
     workload::set_expiring(&cluster, &mut expected)?;
     cluster.stop()?;
-    Ok((expected, logs::Logs::read(&cluster)?.describe_operations()?))
+    Ok((expected, logs::Logs::read(&cluster)?.describe_operations(site.level)?))
 }
 
 fn killed(site: &Site) -> Result<(Expected, String)> {
@@ -104,7 +120,7 @@ fn killed(site: &Site) -> Result<(Expected, String)> {
     workload::set_expiring(&cluster, &mut expected)?;
     load.run(&cluster, Ending::Kill, &mut expected)?;
     let logs = logs::Logs::read(&cluster)?;
-    let contents = logs.describe_operations()? + &logs.describe_open(&expected)?;
+    let contents = logs.describe_operations(site.level)? + &logs.describe_open(&expected)?;
     Ok((expected, contents))
 }
 
@@ -131,6 +147,10 @@ fn pack(cluster: &LocalCluster, expected: &Expected, to: &Path) -> Result<()> {
     archive.mode(tar::HeaderMode::Deterministic);
     for file in [CONFIG_FILE, EXPECTED_FILE] {
         archive.append_path_with_name(cluster.dir().join(file), file)?;
+    }
+    if !expected.moments.is_empty() {
+        archive.append_path_with_name(cluster.dir().join(EXPORT), EXPORT)?;
+        archive.append_dir_all(BACKUPS, cluster.dir().join(BACKUPS))?;
     }
     for (_, node) in cluster.config().nodes() {
         // The note counts only until the machine reboots. With it, a fixture would age on the machine that made it.

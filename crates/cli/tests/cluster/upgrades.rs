@@ -1,15 +1,18 @@
-//! The data folders of earlier releases open whole. `testing/upgrade` has them, and says what is in them.
+//! The data folders, backups, exports and cursors of earlier releases open whole. `testing/upgrade` has them, and says what is in them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use skein_client::feed::Source;
 use skein_cluster::resp::Reply;
 use skein_cluster::{LocalCluster, Spec};
-use skein_upgrade::{Answered, Dump, Expected, Transfer, archives, strings, unpack};
+use skein_upgrade::{
+    Answered, BACKUPS, Dump, EXPORT, Expected, LAST_KEY, Transfer, archives, strings, unpack,
+};
 
-use crate::harness::{Cluster, eventually, preloading};
+use crate::harness::{Cluster, eventually, preloading, skein, succeeds};
 use crate::limits::restart_all;
 
 const YEAR_S: i64 = 365 * 86_400;
@@ -50,6 +53,77 @@ fn a_cluster_that_was_killed_under_load_can_gain_and_lose_a_shard() {
     }
 }
 
+#[test]
+fn each_backup_is_restored_whole_and_the_export_imported() {
+    for archive in archives("backed-up").unwrap() {
+        let dir = tempfile::tempdir().unwrap();
+        let expected = unpack(&archive, dir.path()).unwrap();
+        let [full, incremental, (_, followed)] = &expected.moments[..] else { panic!("{archive:?}") };
+        for (moment_ms, keys) in [full, incremental] {
+            check_copy(&restore(dir.path(), &format!("restore --until {moment_ms}")), keys);
+        }
+        let latest = restore(dir.path(), "restore");
+        check_copy(&latest, followed);
+        expected.answered.iter().for_each(|answered| check_token(&latest, answered));
+        let imported = Cluster::start(1);
+        succeeds(skein(imported.local.dir(), "import").arg(dir.path().join(EXPORT)));
+        check_copy(&imported, followed);
+    }
+}
+
+#[test]
+fn a_feed_and_a_backup_go_on_from_where_the_release_left_them() {
+    for archive in archives("backed-up").unwrap() {
+        let Upgraded { cluster, expected, .. } = Upgraded::open(&archive, 20 * YEAR_S);
+        let first_edit = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let source = Source::at([&cluster.node("s0a").http], None).await.unwrap();
+            let mut reader = source.read(expected.cursor.parse().unwrap());
+            loop {
+                let commits = reader.next().await.unwrap().commits;
+                if let Some(edit) = commits.into_iter().flat_map(|commit| commit.into_edits()).next() {
+                    break edit;
+                }
+            }
+        });
+        assert_eq!(&first_edit.key[..], LAST_KEY.as_bytes());
+        let dir = cluster.local.dir();
+        let said = succeeds(skein(dir, "backup").arg("--to").arg(dir.join(BACKUPS)));
+        assert!(!said.contains("cannot be incremental"), "{said}");
+        check_copy(&restore(dir, "restore"), &expected.keys);
+    }
+}
+
+/// A new cluster, which `words` have filled from the backups in `dir`.
+fn restore(dir: &Path, words: &str) -> Cluster {
+    let cluster = Cluster::start(1);
+    succeeds(skein(cluster.local.dir(), words).arg("--from").arg(dir.join(BACKUPS)));
+    cluster
+}
+
+fn check_copy(cluster: &Cluster, keys: &BTreeMap<String, Dump>) {
+    assert!(
+        BTreeSet::from_iter(&strings(cluster.ask("s0a", &["KEYS *"])).unwrap()).into_iter().eq(keys.keys())
+    );
+    for (key, dump) in keys {
+        let found = Dump::of(key, |command| Ok(cluster.ask("s0a", &[command]))).unwrap();
+        assert_eq!((&found.value, found.left_ms > 0), (&dump.value, dump.left_ms > 0), "{key}");
+    }
+}
+
+fn check_token(cluster: &Cluster, Answered { token, commands, reply }: &Answered) {
+    let outcome = if matches!(reply, Reply::Array(_)) { "COMMITTED" } else { "ABORTED" };
+    assert_eq!(
+        cluster.ask("s0a", &[format!("OUTCOME {token}")]),
+        Reply::Status(outcome.into()),
+        "{commands:?}"
+    );
+    let resent = cluster.ask("s0b", commands);
+    // A release need not accept a block that shows the exact times of two shards.
+    let is_unsupported = commands.iter().filter(|command| command.starts_with("PTTL")).count() > 1
+        && matches!(&resent, Reply::Error(advice) if advice.contains("PEXPIRETIME"));
+    assert!(resent == *reply || is_unsupported, "{commands:?} got {reply:?}, and now {resent:?}");
+}
+
 fn upgrade(name: &str, clock_offset_s: i64) {
     let archives = archives(name).unwrap();
     assert!(!archives.is_empty());
@@ -57,7 +131,8 @@ fn upgrade(name: &str, clock_offset_s: i64) {
         let mut upgraded = Upgraded::open(&archive, clock_offset_s);
         upgraded.check();
         let cluster = &upgraded.cluster;
-        assert!(cluster.local.status().unwrap().levels().all(|levels| levels.bound.is_first()));
+        let level = cluster.local.config().founding_level;
+        assert!(cluster.local.status().unwrap().levels().all(|levels| levels.bound == level));
         assert_eq!(cluster.local.remote().finalize().unwrap(), skein_data::Level::NEWEST);
         let keys = [0, 1, 2].map(|shard| cluster.key(shard, "upgraded")).join(" ");
         let adds = keys.split(' ').map(|key| format!("ADD {key} 1"));
@@ -111,8 +186,8 @@ impl Upgraded {
         let commits = Vec::from_iter(self.expected.transfers.iter().map(|it| self.check_transfer(it)));
         // What has been seen once must stay.
         self.expected.transfers.iter_mut().zip(commits).for_each(|(it, commits)| it.commits = Some(commits));
-        let Expected { keys, expiring, answered, transfers } = &self.expected;
-        answered.iter().for_each(|answered| self.check_token(answered));
+        let Expected { keys, expiring, answered, transfers, .. } = &self.expected;
+        answered.iter().for_each(|answered| check_token(&self.cluster, answered));
         for (key, dump) in keys {
             let found = Dump::of(key, |command| Ok(self.ask(command))).unwrap();
             assert_eq!(found.value, dump.value, "{key}");
@@ -138,16 +213,6 @@ impl Upgraded {
             assert_eq!(outcome == Reply::Status("COMMITTED".into()), commits, "{transfer:?} is {outcome:?}");
         }
         commits
-    }
-
-    fn check_token(&self, Answered { token, commands, reply }: &Answered) {
-        let outcome = if matches!(reply, Reply::Array(_)) { "COMMITTED" } else { "ABORTED" };
-        assert_eq!(self.ask(format!("OUTCOME {token}")), Reply::Status(outcome.into()), "{commands:?}");
-        let resent = self.cluster.ask("s0b", commands);
-        // A release need not accept a block that shows the exact times of two shards.
-        let is_unsupported = commands.iter().filter(|command| command.starts_with("PTTL")).count() > 1
-            && matches!(&resent, Reply::Error(advice) if advice.contains("PEXPIRETIME"));
-        assert!(resent == *reply || is_unsupported, "{commands:?} got {reply:?}, and now {resent:?}");
     }
 
     /// The shard's time stood still while the folders were packed.
