@@ -31,6 +31,7 @@ mod plan;
 mod procedure;
 mod reply;
 mod resp;
+mod saved_answer;
 pub mod script;
 mod script_cache;
 mod session;
@@ -44,7 +45,7 @@ mod table;
 pub use node::{Member, NodeInfo};
 pub use session::{Request, RequestId, Session, SlowScript};
 pub use slow_log::{SLOW_US, SlowLog, SlowRequest};
-pub use subscribers::Subscribers;
+pub use subscribers::{Search, Subscribers};
 pub use survey::{ClientAction, ClientFilter, ClientRow, Figures, KeyCount, SessionRow, Survey};
 
 /// A command's arguments, borrowed from the input. The name is not among them.

@@ -1,6 +1,6 @@
 //! Frontends on real sockets, with the test in the place of the replica.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
@@ -132,6 +132,23 @@ fn a_node_that_stops_or_is_replaced_does_not_reset_a_connection_that_it_has_just
         take_up(&mut frontend, 2 * SECOND_US);
         assert_eq!(node.frontends.connections(), 0);
     }
+}
+
+#[test]
+fn a_slow_reader_gets_the_replies_that_a_stopped_node_has_left_with_its_kernel() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let mut frontend = node.clients(&poll);
+    let mut stream = connect(&node, &mut frontend, "GETDEL k\r\n");
+    let write = take_up(&mut frontend, 1)[0];
+    frontend.close(Closing::WhenAnswered);
+    stream.write_all(b"GETDEL unread\r\n").unwrap();
+    // This is more than the client's kernel takes before it reads, and less than the node's does.
+    let value = skein_data::Output::String(vec![b'v'; 300_000].into());
+    frontend.reply(write, Ok(skein_data::Answer::Committed(vec![(0, value)])), SECOND_US);
+    (1..10).for_each(|second| _ = take_up(&mut frontend, second * SECOND_US));
+    assert_eq!(node.frontends.connections(), 0);
+    assert_eq!(stream.read_to_end(&mut Vec::new()).unwrap(), 300_011);
 }
 
 #[test]
@@ -319,4 +336,31 @@ fn matching_messages_against_many_patterns_is_spread_over_turns() {
     let (turns, output) = turns_until(&mut frontend, "hello\r\n");
     assert_eq!(output, "*4\r\n$8\r\npmessage\r\n$3\r\n7:*\r\n$3\r\n7:a\r\n$5\r\nhello\r\n");
     assert!(turns > 20, "{turns}");
+}
+
+#[test]
+fn a_large_message_to_many_subscribers_is_spread_over_turns() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let mut frontend = node.clients(&poll);
+    let mut streams =
+        Vec::from_iter(["SUBSCRIBE c", "PSUBSCRIBE c*", "PSUBSCRIBE *"].repeat(3).iter().map(|command| {
+            let mut stream =
+                BufReader::new(connect(&node, &mut frontend, &format!("CLIENT ID\r\n{command}\r\n")));
+            take_up(&mut frontend, 1);
+            let mut lines = stream.by_ref().lines().map(Result::unwrap);
+            frontend.on_heard(Heard::Joined(lines.next().unwrap()[1..].parse().unwrap()));
+            take_up(&mut frontend, 1);
+            assert!(lines.any(|line| line == ":1"));
+            stream
+        }));
+    let message =
+        Publication { channel: Blob::new(b"c"), is_sharded: false, message: vec![0; 1 << 20].into() };
+    frontend.on_heard(Heard::Messages([message].into()));
+    let turns = (1..100).find(|_| {
+        take_up(&mut frontend, 1);
+        frontend.traffic().output_bytes >> 20 == streams.len() as u64
+    });
+    assert_eq!(turns, Some(streams.len()));
+    assert!(streams.iter_mut().all(|stream| stream.lines().nth(2).unwrap().unwrap().ends_with("message")));
 }

@@ -43,6 +43,12 @@ impl Stage {
         ensure(matches!(self.cluster.world.move_results(), [Ok(_)]), self.cluster.world.move_results())
     }
 
+    fn deafen_shard(&mut self, shard: u16, for_us: u64) {
+        self.cluster.world.nodes().filter(|it| it.shard != shard).for_each(|from| {
+            (0..3).for_each(|replica| self.cluster.world.cut(from, NodeId { shard, replica }, for_us));
+        });
+    }
+
     fn push_reaches(&mut self, worker: Connection, extra_ms: u64) -> TestResult {
         self.send("s1c", "RPUSH b x")?;
         self.run(extra_ms)?;
@@ -165,14 +171,50 @@ fn a_waiter_follows_its_key_to_another_shard_at_once() -> TestResult {
 
 #[test]
 fn a_waiter_whose_node_has_missed_a_move_is_sent_on() -> TestResult {
-    let (mut stage, deaf) = (Stage::new()?, node("s2b")?);
+    let mut stage = Stage::new()?;
     let worker = stage.send("s2b", "BLPOP b 0")?;
-    stage.cluster.world.nodes().filter(|it| it.shard != 2).for_each(|from| {
-        (0..3).for_each(|replica| stage.cluster.world.cut(from, NodeId { replica, ..deaf }, 5_000_000));
-    });
+    stage.deafen_shard(2, 5_000_000);
     stage.move_key()?;
     stage.run(7_000)?;
     stage.push_reaches(worker, 0)
+}
+
+#[test]
+fn a_waiter_is_woken_although_its_slot_has_been_away_unseen() -> TestResult {
+    let mut stage = Stage::new()?;
+    let worker = stage.send("s2b", "BLPOP b 0")?;
+    stage.deafen_shard(2, 2_000_000);
+    stage.move_key()?;
+    let producer = stage.send("s1c", "RPUSH b x")?;
+    stage.expect(producer, &[":1"])?;
+    let back = MoveOrder { first: slot_of(b"b"), last: slot_of(b"b"), to: 0, bytes_per_s: 1 << 30 };
+    stage.cluster.world.move_slots(node("s1a")?, back);
+    stage.run(1_000)?;
+    let moves = stage.cluster.world.move_results();
+    ensure(matches!(moves, [Ok(_), Ok(_)]), moves)?;
+    stage.run(3_000)?;
+    stage.expect(worker, &["*2 $1 b $1 x"])
+}
+
+/// `b` and `f` begin on one shard.
+#[test]
+fn a_move_that_separates_the_pttls_of_a_pipeline_changes_no_answer() -> TestResult {
+    const BLOCK: &str = "MULTI\r\nONCE {a}t SENT 100\r\nINCR a\r\nEXEC";
+    for (after_ms, first) in (0..40).zip([BLOCK, "OUTCOME {a}t SENT 100"].iter().cycle()) {
+        let mut stage = Stage::new()?;
+        stage.send("s2b", BLOCK)?;
+        let pipeline = format!("{first}\r\nPTTL b\r\nPTTL f\r\n").repeat(4);
+        let client = stage.send("s2b", &pipeline)?;
+        let texts = Vec::from_iter(stage.sessions.replies(client).iter().map(|reply| reply.text.clone()));
+        ensure(texts.iter().all(|text| !text.starts_with('-')), &texts)?;
+        let order = MoveOrder { first: slot_of(b"b"), last: slot_of(b"b"), to: 1, bytes_per_s: 1 << 30 };
+        stage.cluster.world.move_slots(node("s0a")?, order);
+        stage.run(after_ms)?;
+        stage.sessions.send(client, &pipeline);
+        stage.run(500)?;
+        stage.expect(client, &Vec::from_iter(texts.iter().chain(&texts).map(String::as_str)))?;
+    }
+    Ok(())
 }
 
 #[test]

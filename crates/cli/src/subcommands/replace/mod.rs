@@ -15,7 +15,7 @@ use skein_cluster::{
 
 use self::checks::{
     check_before_resuming, check_folder, check_not_promoted, check_other_successors, check_peers, check_zone,
-    learner_state,
+    learner_state, running_config,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -86,6 +86,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Some(learner) if args.cancel => {
             check_not_promoted(&cluster, &status, place, &learner.id)?;
             cancel(&args, learner)?;
+            let untold = cluster.revoke_learner(place, learner).join(", ");
+            if !untold.is_empty() {
+                say_err!(
+                    "warning: {untold} may still accept the key of {}; copy {}/keys/revoked.txt there, and send SIGHUP\n",
+                    learner.id,
+                    args.dir.display()
+                );
+            }
             Ok(cluster.withdraw_claim(&status, place, learner)?)
         }
         None if args.cancel => bail!("{} has no learner, so there is nothing to cancel", args.node),
@@ -301,6 +309,11 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
 fn take_over(args: &Args, place: NodeId, turn: &Turn) -> anyhow::Result<()> {
     progress::take_over(&RemoteCluster::load(&args.dir)?, place, turn)?;
     if !LocalCluster::is_in(&args.dir) {
+        // Other shards may have changed since the folder was checked.
+        let cluster = RemoteCluster::load(&args.dir)?;
+        if let Some(told) = running_config(&cluster, &cluster.status(TIMEOUT)?, place)? {
+            skein_cluster::record_successors(&args.dir, &told)?;
+        }
         say!(
             "Disable the old server's service, and copy {}/cluster.toml to every server.",
             args.dir.display()
@@ -318,7 +331,7 @@ fn cancel(args: &Args, learner: &NodeConfig) -> anyhow::Result<()> {
             say!("Cancelled. {} has been stopped, and its data deleted.", learner.id);
         }
         None => say!(
-            "Cancelled. {} will never be promoted; disable its service, and delete its data and its key.",
+            "Cancelled. {} will never be promoted; disable its service, and delete its data.",
             learner.id
         ),
     }

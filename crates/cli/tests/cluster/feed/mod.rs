@@ -1,5 +1,7 @@
 //! `skein feed`, and the same in the Rust client, on real processes.
 
+mod pending;
+mod replaced;
 mod replay;
 
 use std::fs;
