@@ -38,6 +38,8 @@ pub struct Batch {
     pub cursor: Cursor,
     /// How far the slowest shard had got, by its leader's wall clock. It is 0 until all have answered.
     pub unix_ms: u64,
+    /// How far each shard's time was then ahead of Unix time.
+    pub offsets_ms: BTreeMap<ShardId, i64>,
     /// Some shard may have forgotten the tokens that were sent before this.
     pub token_floor_ms: u64,
 }
@@ -52,6 +54,7 @@ pub struct Reader {
     pollers: BTreeMap<ShardId, Option<Poller>>,
     polls: JoinSet<(Poller, Vec<Frame>, Result<(), FeedError>)>,
     delays: BTreeMap<ShardId, String>,
+    offsets_ms: BTreeMap<ShardId, i64>,
     /// It comes after the transactions that are complete without it.
     failure: Option<FeedError>,
 }
@@ -70,8 +73,8 @@ impl Reader {
     pub(super) fn new(nodes: Arc<Nodes>, name: Arc<str>, cursor: Cursor) -> Self {
         let failure = (cursor.cluster() != nodes.directory().cluster).then_some(FeedError::OtherCluster);
         let shared = Arc::new(Shared { nodes, name, position: 0.into(), latest: 0.into() });
-        let (pollers, polls, delays) = Default::default();
-        Self { shared, merge: Merge::new(cursor), pollers, polls, delays, failure }
+        let (pollers, polls, delays, offsets_ms) = Default::default();
+        Self { shared, merge: Merge::new(cursor), pollers, polls, delays, offsets_ms, failure }
     }
 
     /// The next transactions, or none if half a second has passed. Nothing is lost if the call is dropped. An error is final.
@@ -92,6 +95,7 @@ impl Reader {
             commits,
             cursor: self.merge.cursor().clone(),
             unix_ms: stretches.clone().map(|last| last.map_or(0, |it| it.unix_ms)).min().unwrap_or(0),
+            offsets_ms: self.offsets_ms.clone(),
             token_floor_ms: stretches.flatten().map(|last| last.token_floor_ms).max().unwrap_or(0),
         })
     }
@@ -131,6 +135,9 @@ impl Reader {
             None => self.delays.remove(&shard),
         };
         self.pollers.insert(shard, Some(poller));
+        if let Some(Frame { stretch, .. }) = frames.last() {
+            self.offsets_ms.insert(shard, stretch.now_ms as i64 - stretch.unix_ms as i64);
+        }
         frames.into_iter().try_for_each(|frame| self.merge.add(shard, frame))?;
         self.shared.latest.store(self.merge.latest(), Relaxed);
         while let Some(commit) = self.merge.pop()? {
