@@ -159,7 +159,9 @@ impl Monitor {
 fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     let mut warnings = Vec::new();
     let mut note = |kind, text| warnings.push(Warning::new(kind, text));
-    if node.stats.loop_stats.lock().shard_state.restore.is_closed() {
+    let (stage, config) = (node.stats.loop_stats.lock().shard_state.restore, &node.membership.config);
+    let is_awaited = config.awaits_restore && node.membership.me.shard < config.founding_shards();
+    if stage.is_closed() || (is_awaited && stage == skein_data::RestoreStage::Never) {
         note(
             "restoring",
             "serves no keys until `skein restore` has finished; if that was interrupted, run it again"
