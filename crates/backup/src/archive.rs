@@ -2,24 +2,31 @@
 //!
 //! ```text
 //! skein-backup            the Label
-//! runs/RUN/head           the Chain that ends with this run, or none yet
+//! runs/RUN/heads/N        the Chain that ends with this run; the highest number counts
+//! runs/RUN/head           the same in version 1 of the format, or none yet
 //! runs/RUN/base           its Pieces, if it has taken a base
 //! runs/RUN/rows/SLOT-A-N  the Rows of the piece that begins at that slot
-//! runs/RUN/changes/N      a segment: the Parts of consecutive transactions
+//! runs/RUN/changes/N      a segment: the Parts of consecutive transactions, and readings
+//! finished/RUN-N          nothing: the run has reported this head to its user
 //! closed/RUN              nothing: pruning has been about to delete this run
+//! pruned/RUN              nothing: it has begun to
 //! ```
 //!
-//! A **run** is one command's work, and only that command writes to its folder. So commands need no lock. It writes its head before anything else,
-//! and again after whatever the head names. So whenever it is killed, what the head names is there, and anything that is missing has been lost.
+//! A request that has timed out may still arrive, at any later time, and the store keeps whichever came last. So **no name is ever written with
+//! other contents, or needed again once it has been deleted.**
 //!
-//! Only pruning touches the folders of others, and a stalled command may still add to the chain that it deletes. So pruning **closes** a base
-//! before it reads the heads for the last time, and a command looks for that after it has written a head. At least one of them sees the other.
-//! A head whose base is closed and gone counts for nothing. Nor does a label whose run is closed and gone.
+//! A **run** is one command's work, and only that command writes to its folder. So commands need no lock. It writes a head after whatever that
+//! names, and then notes that it has **finished**. So whenever it is killed, all that is named is there, and anything that is missing has been lost.
+//!
+//! Only pruning touches the folders of others, and a stalled command may still add to the chain that it deletes. So pruning **closes** a run
+//! before it reads the place for the last time, and a command looks for that before and after it notes that it has finished. At least one of them
+//! sees the other. The head of a closed chain counts only if its run has finished, and no part of it has been pruned.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use skein_data::{Change, SLOTS, ShardId, Timestamp};
@@ -30,7 +37,9 @@ use crate::progress::{Time, now_ms};
 
 const LABEL: &str = "skein-backup";
 const RUNS: &str = "runs";
+const FINISHED: &str = "finished";
 const CLOSED: &str = "closed";
+const PRUNED: &str = "pruned";
 
 /// How many objects are read or deleted at once.
 pub(crate) const AT_ONCE: usize = 16;
@@ -38,17 +47,26 @@ pub(crate) const AT_ONCE: usize = 16;
 /// What one transaction has changed on each shard.
 pub(crate) type Parts = Vec<(ShardId, Change)>;
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Label {
-    pub cluster: u64,
-    /// The last run to have finished, by which the loss of its whole folder shows.
-    pub latest: Option<RunId>,
+/// A **reading**: parts that change nothing, and only say how far their shards' times are ahead of Unix time. An idle shard has no others.
+pub(crate) fn reading(timestamp: Timestamp, unix_ms: u64, offsets_ms: &BTreeMap<ShardId, i64>) -> Parts {
+    let part = |(&shard, &offset_ms)| {
+        let mut change = Change::default();
+        (change.timestamp, change.unix_ms, change.offset_ms) = (timestamp, unix_ms, offset_ms);
+        (shard, change)
+    };
+    offsets_ms.iter().map(part).collect()
 }
 
-impl Label {
-    pub async fn save(&self, place: &Place) -> Result<()> {
-        place.put(LABEL, self).await
-    }
+/// No block of a log has delivered a [`reading`].
+pub(crate) fn is_reading(parts: &Parts) -> bool {
+    parts[0].1.index == 0
+}
+
+#[derive(Serialize, Deserialize)]
+struct Label {
+    cluster: u64,
+    /// The last run to have finished in version 1 of the format.
+    latest: Option<RunId>,
 }
 
 /// A Unix time in milliseconds, and then some random bits.
@@ -65,8 +83,21 @@ impl RunId {
         format!("{RUNS}/{:016x}", self.0)
     }
 
-    pub fn head(self) -> String {
-        self.folder() + "/head"
+    fn parse(name: &str) -> Option<Self> {
+        u64::from_str_radix(name, 16).ok().map(Self)
+    }
+
+    pub fn heads(self) -> String {
+        self.folder() + "/heads"
+    }
+
+    /// They are numbered from 1. Number 0 is the only head of version 1 of the format.
+    pub fn head(self, number: u32) -> String {
+        if number == 0 { self.folder() + "/head" } else { format!("{}/{number:08}", self.heads()) }
+    }
+
+    pub fn finishing(self, head: u32) -> String {
+        format!("{FINISHED}/{:016x}-{head}", self.0)
     }
 
     pub fn base(self) -> String {
@@ -75,6 +106,10 @@ impl RunId {
 
     pub fn closing(self) -> String {
         format!("{CLOSED}/{:016x}", self.0)
+    }
+
+    pub fn pruning(self) -> String {
+        format!("{PRUNED}/{:016x}", self.0)
     }
 
     pub fn rows(self, slot: u16, attempt: u32, number: u32) -> String {
@@ -155,7 +190,19 @@ impl Chain {
 
     /// If so, what has just been added to it may be deleted with it.
     pub async fn is_closed(&self, place: &Place) -> Result<bool> {
-        place.has(&self.base().closing()).await
+        self.has_note(place, RunId::closing).await
+    }
+
+    /// Version 1 of the format shows that only by the loss of a closed chain's base.
+    async fn is_pruned(&self, place: &Place) -> Result<bool> {
+        Ok(self.has_note(place, RunId::pruning).await? || !place.has(&self.base().base()).await?)
+    }
+
+    /// Each run has looked at its own parent, so the links between that and the base need no look.
+    async fn has_note(&self, place: &Place, name: fn(RunId) -> String) -> Result<bool> {
+        let runs = self.links.iter().rev().take(2).map(|&(run, _)| run).chain([self.base()]);
+        let looks = BTreeSet::from_iter(runs).into_iter().map(async |run| place.has(&name(run)).await);
+        Ok(try_join_all(looks).await?.contains(&true))
     }
 
     pub async fn pieces(&self, place: &Place) -> Result<Vec<Piece>> {
@@ -170,7 +217,9 @@ impl Chain {
 /// The heads in a place.
 pub(crate) struct Archive {
     pub place: Place,
-    pub label: Label,
+    label: Label,
+    /// The heads that runs have finished with, by which the loss of one shows.
+    pub finished: BTreeSet<(RunId, u32)>,
     pub chains: BTreeMap<RunId, Chain>,
     /// Runs that are under way, were interrupted, or are half deleted.
     pub unfinished: Vec<RunId>,
@@ -182,13 +231,20 @@ impl Archive {
         let has_any = place.children("").await?.iter().any(|name| [LABEL, RUNS].contains(&&**name));
         ensure!(has_any, "{place} holds no backup");
         let label: Label = place.get(LABEL).await?;
+        let parse = |name: &String| {
+            let (run, head) = name.split_once('-')?;
+            Some((RunId::parse(run)?, head.parse().ok()?))
+        };
+        let mut finished = BTreeSet::from_iter(place.children(FINISHED).await?.iter().filter_map(parse));
+        finished.extend(label.latest.map(|run| (run, 0)));
         let names = place.children(RUNS).await?;
-        let runs = names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok().map(RunId));
-        let heads = stream::iter(BTreeSet::from_iter(runs.chain(label.latest)))
-            .map(async |run| (run, read_head(place, &label, run).await));
+        let mut runs = BTreeMap::from_iter(names.iter().filter_map(|name| Some((RunId::parse(name)?, None))));
+        runs.extend(finished.iter().map(|&(run, head)| (run, Some(head))));
+        let heads = stream::iter(runs)
+            .map(async |(run, finished)| (run, read_head(place, &label, run, finished).await));
         let heads: Vec<_> = heads.buffered(AT_ONCE).collect().await;
         let (chains, unfinished, unreadable) = Default::default();
-        let mut archive = Self { place: place.clone(), label, chains, unfinished, unreadable };
+        let mut archive = Self { place: place.clone(), label, finished, chains, unfinished, unreadable };
         for (run, head) in heads {
             match head {
                 Ok(Some(chain)) => _ = archive.chains.insert(run, chain),
@@ -203,7 +259,7 @@ impl Archive {
     pub async fn of_cluster(place: &Place, cluster: u64) -> Result<Self> {
         let names = place.children("").await?;
         if names.iter().all(|name| name == "lost+found") {
-            Label { cluster, latest: None }.save(place).await?;
+            place.put(LABEL, &Label { cluster, latest: None }).await?;
         } else {
             ensure!(
                 names.iter().any(|name| name == LABEL),
@@ -215,6 +271,8 @@ impl Archive {
             archive.label.cluster == cluster,
             "{place} holds the backups of another cluster; give each its own place, a restored one too"
         );
+        // A program that knows only an earlier version would take this one's runs for abandoned. This shuts it out.
+        place.put(LABEL, &archive.label).await?;
         Ok(archive)
     }
 
@@ -230,17 +288,23 @@ impl Archive {
         chains
     }
 
+    /// A line for the user about each of these chains.
+    pub fn offers(&self, is_offered: impl Fn(&&Chain) -> bool) -> String {
+        let chains = self.longest().into_iter().filter(is_offered);
+        chains.map(|chain| format!("\n  --until can restore {}", chain.span)).collect()
+    }
+
     /// The chain for this time, or else the latest. It never falls back on an earlier moment by itself.
     pub fn choose(&self, until_ms: Option<u64>) -> Result<&Chain> {
         let has = |chain: &&Chain, ms| (chain.span.from_ms..=chain.span.to_ms).contains(&ms);
         let chosen = match until_ms {
-            Some(ms) => self.longest().into_iter().rfind(|chain| has(chain, ms)),
+            Some(ms) => {
+                self.chains.values().filter(|chain| has(chain, ms)).max_by_key(|it| (it.base(), it.last))
+            }
             None => self.latest().filter(|chain| self.unreadable.range(chain.base()..).next().is_none()),
         };
         chosen.ok_or_else(|| {
-            let spans = String::from_iter(
-                self.longest().iter().map(|chain| format!("\n  --until can restore {}", chain.span)),
-            );
+            let spans = self.offers(|_| true);
             match (self.unreadable.values().next_back(), until_ms) {
                 (Some(error), _) => anyhow!("{error:#}{spans}"),
                 (None, Some(ms)) if !spans.is_empty() => {
@@ -252,19 +316,24 @@ impl Archive {
     }
 }
 
-async fn read_head(place: &Place, label: &Label, run: RunId) -> Result<Option<Chain>> {
-    let may_be_gone = async || anyhow::Ok(label.latest != Some(run) || place.has(&run.closing()).await?);
-    match place.get::<Option<Chain>>(&run.head()).await {
-        Ok(Some(chain)) if chain.cluster != label.cluster => {
-            bail!("{place}/{} is from another cluster", run.folder())
-        }
-        Ok(Some(chain)) if chain.is_closed(place).await? && !place.has(&chain.base().base()).await? => {
-            Ok(None)
-        }
-        // A kill can leave an empty folder, and a stalled command can name a pruned run in the label.
-        Err(_) if may_be_gone().await? && place.objects(&run.folder()).await?.is_empty() => Ok(None),
-        head => head.context("a backup cannot be read"),
-    }
+/// The chain of a run that has `finished` with at least this head, if any.
+async fn read_head(place: &Place, label: &Label, run: RunId, finished: Option<u32>) -> Result<Option<Chain>> {
+    let listed = place.children(&run.heads()).await?.iter().filter_map(|name| name.parse().ok()).max();
+    let known = listed.max(finished);
+    let name = run.head(known.unwrap_or(0));
+    let may_be_gone = async || anyhow::Ok(known.is_none() || place.has(&run.closing()).await?);
+    let chain = match place.get::<Option<Chain>>(&name).await {
+        Ok(Some(chain)) => chain,
+        Ok(None) if may_be_gone().await? => return Ok(None),
+        Ok(None) => bail!("a backup cannot be read: {place}/{name} has been replaced by an earlier upload"),
+        Err(_) if may_be_gone().await? && !place.has(&name).await? => return Ok(None),
+        Err(error) => return Err(error.context("a backup cannot be read")),
+    };
+    ensure!(chain.cluster == label.cluster, "{place}/{} is from another cluster", run.folder());
+    // Version 1 has noted only the last run to finish.
+    let has_finished = finished.is_some() || listed.is_none();
+    let counts = !chain.is_closed(place).await? || (has_finished && !chain.is_pruned(place).await?);
+    Ok(counts.then_some(chain))
 }
 
 #[cfg(test)]

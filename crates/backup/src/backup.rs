@@ -1,6 +1,6 @@
 //! Taking a backup, and following the cluster afterwards.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use skein_cluster::RemoteCluster;
 use skein_data::Timestamp;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::archive::{Archive, Chain, Label, RunId, Span};
+use crate::archive::{Archive, Chain, RunId, Span, reading};
 use crate::base::Copier;
 use crate::nodes::{Nodes, PATIENCE};
 use crate::place::Place;
@@ -25,6 +25,9 @@ const SEGMENT_BYTES: usize = 8 << 20;
 
 /// How often a following backup saves what it has read. The loss of the whole cluster loses about this much, and the time of a save.
 const SAVE_EVERY: Duration = Duration::from_millis(400);
+
+/// How many of its heads it keeps. A reader of the place has so many saves' time to fetch the one that it has seen listed.
+const HEADS_KEPT: u32 = 256;
 
 /// How often it tells the nodes how far it is.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
@@ -144,11 +147,13 @@ impl Backup {
             Ok(Ok(mark)) => run.finish(mark).await?,
             _ => self.progress.say("The cluster does not answer, so its last changes may be missing."),
         }
-        if run.chain.is_closed(&self.place).await? {
-            self.open_for_ms = 0;
-            return self.take(false).await.context(Pruned);
+        match run.confirm().await {
+            Err(error) if error.is::<Pruned>() => {
+                self.open_for_ms = 0;
+                self.take(false).await.context(Pruned)
+            }
+            confirmed => confirmed.map(|()| run.chain.span),
         }
-        Ok(run.chain.span)
     }
 
     /// A failure is only reported, for the old chain still serves.
@@ -176,26 +181,16 @@ impl Backup {
         self.finished_run(None).await
     }
 
-    /// A run that the place's label and the nodes know of.
+    /// A run that the nodes know of.
     async fn finished_run(&self, parent: Option<&Chain>) -> Result<Run> {
-        let id = RunId::new();
-        let run = self.run(id, parent).await;
-        if let Ok(run) = &run {
-            Label { cluster: self.nodes.id(), latest: Some(id) }.save(&self.place).await?;
-            // Only the label makes pruning spare it. It is not deleted here, since another run may have added to it by now.
-            run.check_unpruned().await?;
-            report(self.nodes.clone(), run.chain.span.to_ms).await;
-        } else {
-            // If this fails too, pruning deletes it.
-            _ = upkeep::delete(&self.place, &[id]).await;
-        }
-        run
+        let run = self.run(parent).await?;
+        report(self.nodes.clone(), run.chain.span.to_ms).await;
+        Ok(run)
     }
 
     /// Archives up to a new mark: from the end of `parent`, or else from a new base.
-    pub(crate) async fn run(&self, id: RunId, parent: Option<&Chain>) -> Result<Run> {
-        let Self { nodes, source, place, progress, open_for_ms } = self;
-        place.put(&id.head(), &None::<Chain>).await?;
+    pub(crate) async fn run(&self, parent: Option<&Chain>) -> Result<Run> {
+        let (Self { nodes, source, place, open_for_ms, .. }, id) = (self, RunId::new());
         let start = source.now().await?;
         let cursor: Cursor = match parent {
             Some(parent) => parent.cursor.parse()?,
@@ -208,20 +203,32 @@ impl Backup {
         chain.links.push((id, 0));
         chain.open_for_ms = *open_for_ms;
         let mut run = Run::new(self, id, chain, cursor);
+        let filled = self.fill(&mut run, parent, start.timestamp()).await;
+        // Once a head has been sent it may arrive, and another run may add to it. What is left here, pruning deletes.
+        if filled.is_err() && run.heads == 0 {
+            _ = upkeep::delete(place, id).await;
+        }
+        filled.map(|()| run)
+    }
+
+    async fn fill(&self, run: &mut Run, parent: Option<&Chain>, start: Timestamp) -> Result<()> {
+        let Self { nodes, source, place, progress, open_for_ms } = self;
         if let Some(parent) = parent {
             progress.say("Copying the changes since the last backup");
-            run.read_during(Replay::checked(place, parent, Cut::end_of(parent), progress))
-                .await?
-                .map_err(Unrestorable)?;
+            let check = Replay::checked(place, parent, Cut::At(parent.last), progress);
+            // A check takes long, and what follows a cluster must not fall behind it.
+            let checked =
+                if *open_for_ms > 0 { run.save_during(check).await } else { run.read_during(check).await };
+            checked?.map_err(Unrestorable)?;
         } else {
-            let (resolved, progress) = (start.timestamp().counter, progress.begin("Copying all data"));
-            let copier = Copier { nodes: nodes.clone(), place: place.clone(), run: id, resolved, progress };
+            let (resolved, progress) = (start.counter, progress.begin("Copying all data"));
+            let copier =
+                Copier { nodes: nodes.clone(), place: place.clone(), run: run.id, resolved, progress };
             run.chain.base_bytes = run.read_during(copier.copy()).await??;
         }
-        run.read_to(start.timestamp()).await?;
+        run.read_to(start).await?;
         run.finish(source.mark().await?).await?;
-        run.check_unpruned().await?;
-        Ok(run)
+        run.confirm().await
     }
 }
 
@@ -241,6 +248,8 @@ async fn report(nodes: Nodes, to_ms: u64) {
 pub(crate) struct Run {
     id: RunId,
     pub chain: Chain,
+    /// How many heads it has sent.
+    heads: u32,
     place: Place,
     progress: Progress,
     reader: Reader,
@@ -254,6 +263,8 @@ pub(crate) struct Run {
     mark: Option<Timestamp>,
     /// The latest time of any transaction that it has read, up to the mark.
     latest_ms: u64,
+    /// How far each shard's time is ahead of Unix time, and what the segments last say of that.
+    offsets_ms: [BTreeMap<u16, i64>; 2],
     /// The shards whose delay the user has been told of.
     delayed: BTreeSet<u16>,
 }
@@ -266,6 +277,7 @@ impl Run {
         Self {
             id,
             chain,
+            heads: 0,
             place,
             progress,
             reader,
@@ -274,27 +286,33 @@ impl Run {
             read_ms,
             mark: None,
             latest_ms,
+            offsets_ms: Default::default(),
             delayed,
         }
     }
 
-    async fn check_unpruned(&self) -> Result<()> {
-        let Self { id, chain, place, .. } = self;
-        ensure!(!chain.is_closed(place).await? && !place.has(&id.closing()).await?, Pruned);
+    /// Notes that it has finished, unless pruning has come first.
+    async fn confirm(&self) -> Result<()> {
+        let Self { id, chain, place, heads, .. } = self;
+        ensure!(!chain.is_closed(place).await?, Pruned);
+        place.note(&id.finishing(*heads)).await?;
+        ensure!(!chain.is_closed(place).await?, Pruned);
         Ok(())
     }
 
     /// Takes in the next batch, within half a second.
     async fn read(&mut self) -> Result<()> {
-        let Batch { commits, cursor, unix_ms, .. } = self.reader.next().await?;
+        let Batch { commits, cursor, unix_ms, offsets_ms, .. } = self.reader.next().await?;
         for commit in commits {
             if self.mark.is_none_or(|mark| commit.timestamp <= mark) {
                 self.latest_ms = self.latest_ms.max(replay::time_of(&commit.parts));
             }
+            self.offsets_ms[1].extend(commit.parts.iter().map(|(shard, change)| (*shard, change.offset_ms)));
             skein_format::encode(&&commit.parts[..], &mut self.segment);
         }
         if cursor != self.cursor.0 {
             (self.cursor, self.read_ms) = ((cursor, Instant::now()), unix_ms.max(self.read_ms));
+            self.offsets_ms[0] = offsets_ms;
         }
         for (shard, reason) in self.reader.delays().iter().filter(|(shard, _)| !self.delayed.contains(shard))
         {
@@ -315,6 +333,14 @@ impl Run {
         Ok(())
     }
 
+    fn add_reading(&mut self) {
+        let [now, said] = &mut self.offsets_ms;
+        if now != said {
+            skein_format::encode(&reading(self.cursor.0.timestamp(), self.read_ms, now), &mut self.segment);
+            said.clone_from(now);
+        }
+    }
+
     /// Makes the chain restorable up to `last`, which is at `to_ms`.
     async fn save(&mut self, last: Timestamp, to_ms: u64) -> Result<()> {
         self.end_segment().await?;
@@ -322,7 +348,12 @@ impl Run {
         self.chain.span =
             Span { from_ms: if from_ms == 0 { to_ms } else { from_ms }, to_ms: to_ms.max(saved_ms) };
         (self.chain.last, self.chain.cursor) = (last, self.cursor.0.to_string());
-        self.place.put(&self.id.head(), &Some(&self.chain)).await
+        self.heads += 1;
+        self.place.put(&self.id.head(self.heads), &Some(&self.chain)).await?;
+        if self.heads > HEADS_KEPT {
+            self.place.delete(&self.id.head(self.heads - HEADS_KEPT)).await?;
+        }
+        Ok(())
     }
 
     /// Reads until `work` is done.
@@ -347,7 +378,11 @@ impl Run {
 
     async fn save_news(&mut self) -> Result<()> {
         let last = self.cursor.0.timestamp();
-        if last > self.chain.last { self.save(last, self.read_ms).await } else { Ok(()) }
+        if last > self.chain.last {
+            self.add_reading();
+            self.save(last, self.read_ms).await?;
+        }
+        Ok(())
     }
 
     async fn read_to(&mut self, goal: Timestamp) -> Result<()> {
@@ -367,6 +402,7 @@ impl Run {
     /// The mark has all that was acknowledged by the time of that read, or of its own last transaction. So the later of those is its moment.
     async fn finish(&mut self, mark: Timestamp) -> Result<()> {
         let before_ms = self.read_ms;
+        self.add_reading();
         (self.mark, self.cursor.1) = (Some(mark), Instant::now());
         self.read_to(mark).await?;
         self.save(mark, before_ms.max(self.latest_ms)).await

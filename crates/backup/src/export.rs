@@ -11,7 +11,6 @@ use skein_data::{
 use skein_import::json::Export;
 use skein_rdb::Element;
 
-use crate::archive::RunId;
 use crate::backup::Backup;
 use crate::place::Place;
 use crate::progress::Progress;
@@ -30,9 +29,8 @@ pub async fn export(
     let folder = tempfile::Builder::new().prefix("skein-export").tempdir();
     let folder = folder.context("cannot make a temporary folder; TMPDIR can name another place for it")?;
     let place = Place::create(&folder.path().join("backup").to_string_lossy())?;
-    let chain =
-        Backup::new(cluster, place.clone(), progress.clone()).await?.run(RunId::new(), None).await?.chain;
-    let replay = Replay::new(&place, &chain, Cut::end_of(&chain), &progress).await?;
+    let chain = Backup::new(cluster, place.clone(), progress.clone()).await?.run(None).await?.chain;
+    let replay = Replay::new(&place, &chain, Cut::At(chain.last), &progress).await?;
     // The collections of one slot, with their pages.
     let (mut collections, mut last_slot) = (Records::new(), 0);
     let mut out = Export::new(out);

@@ -20,7 +20,10 @@ use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 /// Its last byte is the version of the whole format.
-const MAGIC: &[u8] = b"skein backup 1";
+const MAGIC: &[u8] = b"skein backup 2";
+
+/// Version 1 has other names and no readings, but the same encodings.
+const FIRST_MAGIC: &[u8] = b"skein backup 1";
 
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -79,6 +82,15 @@ impl Place {
         let body = spawn_blocking(move || zstd::bulk::compress(&encoded, COMPRESSION_LEVEL)).await??;
         let payload =
             PutPayload::from_iter([[MAGIC, &checksum(name, &body)].concat(), body].map(Bytes::from));
+        self.write(name, payload).await
+    }
+
+    /// Writes an object whose name says everything. It has no bytes, so that a full disk can take it.
+    pub(crate) async fn note(&self, name: &str) -> Result<()> {
+        self.write(name, PutPayload::new()).await
+    }
+
+    async fn write(&self, name: &str, payload: PutPayload) -> Result<()> {
         self.store.put(&name.into(), payload).await.with_context(|| format!("cannot write to {self}"))?;
         Ok(())
     }
@@ -91,7 +103,7 @@ impl Place {
             }
             read => read.with_context(|| format!("cannot read {self}/{name}"))?,
         };
-        let rest = bytes.strip_prefix(MAGIC);
+        let rest = bytes.strip_prefix(MAGIC).or(bytes.strip_prefix(FIRST_MAGIC));
         let rest =
             rest.with_context(|| format!("{self}/{name} is damaged, or from a later version of Skein"))?;
         match rest.split_first_chunk() {

@@ -29,6 +29,8 @@ const IS_USED: &str = "the cluster has data or tokens, or a restore has been tri
 
 const IS_RESTORED: &str = "the cluster has data: a restore of this backup has finished there, and it serves; nothing was changed, and to go back again takes a new cluster";
 
+const HAS_SERVED: &str = "This cluster has served as an empty database until now. One from `skein init --for-restore` would not have.";
+
 /// How often it looks whether another command has finished the same restore.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -52,7 +54,10 @@ impl Restore {
                 .say("A later backup was interrupted, or is still running. The last finished one is used.");
         }
         archive.unreadable.values().for_each(|error| progress.say(&format!("Passing over this: {error:#}")));
-        let replay = Replay::checked(place, chain, Cut { last: chain.last, until_ms }, &progress).await?;
+        let replay =
+            Replay::checked(place, chain, until_ms.map_or(Cut::At(chain.last), Cut::Until), &progress).await;
+        let replay =
+            replay.map_err(|error| anyhow!("{error:#}{}", archive.offers(|it| it.base() != chain.base())))?;
         Ok(Self { time_ms: until_ms.unwrap_or(chain.span.to_ms), archive, until_ms, replay, progress })
     }
 
@@ -79,6 +84,9 @@ impl Restore {
             RestoreStage::Filling(moment) if moment == replay.moment => {}
             RestoreStage::Filling(moment) => (replay, time_ms) = (self.resume(moment).await?, None),
         }
+        if !cluster.config.awaits_restore {
+            self.progress.say(HAS_SERVED);
+        }
         let finish = async {
             target.load(&replay, self.progress.begin("Loading")).await?;
             target.enter(RestoreStage::Restored(replay.moment), replay.token_floor_ms()).await
@@ -104,8 +112,7 @@ impl Restore {
         )?;
         self.progress
             .say("Going on with the moment of the interrupted restore, which is not the backup's latest.");
-        Replay::checked(&self.archive.place, chain, Cut { last: moment.last, until_ms: None }, &self.progress)
-            .await
+        Replay::checked(&self.archive.place, chain, Cut::At(moment.last), &self.progress).await
     }
 }
 

@@ -89,7 +89,12 @@ impl Transport {
     async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse> {
         let (head, body) = self.client.request(request).await?.into_parts();
         self.has_answered.store(true, Relaxed);
-        Ok(HttpResponse::from_parts(head, body.collect().await?.to_bytes().into()))
+        let body = body.collect().await?.to_bytes();
+        // S3 answers an upload that stalls with a 400, which the library would take to be final.
+        let has_stalled =
+            head.status == 400 && String::from_utf8_lossy(&body).contains("<Code>RequestTimeout</Code>");
+        ensure!(!has_stalled, "the store has waited too long for the request");
+        Ok(HttpResponse::from_parts(head, body.into()))
     }
 }
 
@@ -103,7 +108,7 @@ impl HttpConnector for Transport {
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let response = async { tokio::time::timeout(REQUEST_TIMEOUT, self.exchange(request)).await? }.await;
-        // Every request of a backup is safe to repeat.
+        // Every request of a backup is safe to repeat, even if the first copy arrives last: see `archive`.
         let kind =
             if self.has_answered.load(Relaxed) { HttpErrorKind::Request } else { HttpErrorKind::Unknown };
         response.map_err(|error| HttpError::new_boxed(kind, format!("{error:#}").into()))
@@ -112,7 +117,29 @@ impl HttpService for Transport {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{BufRead, BufReader, Write};
+
+    use object_store::{ObjectStoreExt, PutPayload};
+
     use super::*;
+
+    #[tokio::test]
+    async fn an_upload_for_which_the_store_has_waited_too_long_is_repeated() -> Result<()> {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        let endpoint = format!("http://{}", listener.local_addr()?);
+        std::thread::spawn(move || {
+            for (status, body) in [(400, "<Error><Code>RequestTimeout</Code></Error>"), (200, "")] {
+                let (mut client, length) = (listener.accept().unwrap().0, body.len());
+                BufReader::new(&client).lines().find(|line| line.as_ref().unwrap().is_empty());
+                let headers = format!("ETag: 1\r\nConnection: close\r\nContent-Length: {length}");
+                write!(client, "HTTP/1.1 {status} -\r\n{headers}\r\n\r\n{body}").unwrap();
+            }
+        });
+        let store =
+            bucket("bucket", |name| Some(if name.contains("ENDPOINT") { &endpoint } else { "a" }.into()))?;
+        store.put(&"name".into(), PutPayload::new()).await?;
+        Ok(())
+    }
 
     #[test]
     fn a_bucket_is_not_opened_without_an_endpoint_and_credentials() {

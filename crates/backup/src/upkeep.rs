@@ -14,21 +14,10 @@ use crate::replay::{Cut, Replay};
 /// An unfinished run that has written nothing for this long is taken to be dead.
 const ABANDONED_AFTER_MS: u64 = 3_600_000;
 
-/// The head is emptied first and deleted last, so an interruption leaves a run that merely looks unfinished.
-pub(crate) async fn delete(place: &Place, runs: &[RunId]) -> Result<()> {
-    for run in runs.iter().rev() {
-        place.put(&run.head(), &None::<Chain>).await?;
-    }
-    for run in runs {
-        let names = place.objects(&run.folder()).await?.into_iter().map(|object| object.location.to_string());
-        let names = Vec::from_iter(names.filter(|name| *name != run.head()));
-        stream::iter(names)
-            .map(Ok)
-            .try_for_each_concurrent(AT_ONCE, async |name| place.delete(&name).await)
-            .await?;
-        place.delete(&run.head()).await?;
-    }
-    Ok(())
+/// Deletes the folder of a run whose heads count for nothing.
+pub(crate) async fn delete(place: &Place, run: RunId) -> Result<()> {
+    let objects = stream::iter(place.objects(&run.folder()).await?).map(Ok);
+    objects.try_for_each_concurrent(AT_ONCE, async |it| place.delete(it.location.as_ref()).await).await
 }
 
 impl Place {
@@ -38,7 +27,7 @@ impl Place {
         archive.unreadable.pop_last().map_or(Ok(()), |(_, error)| Err(error))?;
         archive.choose(None)?;
         for chain in archive.longest() {
-            Replay::checked(self, chain, Cut::end_of(chain), progress).await?;
+            Replay::checked(self, chain, Cut::At(chain.last), progress).await?;
         }
         Ok(spans(&archive))
     }
@@ -51,16 +40,21 @@ impl Place {
             return Ok((0, spans(&archive)));
         }
         let latest = archive.choose(None)?;
-        Replay::checked(self, latest, Cut::end_of(latest), progress).await.context("nothing was deleted")?;
+        Replay::checked(self, latest, Cut::At(latest.last), progress).await.context("nothing was deleted")?;
         for run in plan.bases.union(&plan.runs) {
-            self.put(&run.closing(), &()).await?;
+            self.note(&run.closing()).await?;
         }
         let again = Plan::new(&Archive::load(self).await?, keep).await?;
-        for base in &plan.bases & &again.bases {
-            self.delete(&base.base()).await?;
+        let runs = &plan.runs & &again.runs;
+        for run in runs.union(&(&plan.bases & &again.bases)) {
+            self.note(&run.pruning()).await?;
         }
-        let runs = Vec::from_iter(&plan.runs & &again.runs);
-        delete(self, &runs).await?;
+        for (run, head) in archive.finished.iter().filter(|(run, _)| runs.contains(run)) {
+            self.delete(&run.finishing(*head)).await?;
+        }
+        for &run in &runs {
+            delete(self, run).await?;
+        }
         Ok((runs.len(), spans(&Archive::load(self).await?)))
     }
 }
@@ -79,26 +73,87 @@ struct Plan {
 impl Plan {
     async fn new(archive: &Archive, keep: Duration) -> Result<Self> {
         let now_ms = now_ms();
-        let is_kept = |(run, chain): &(&RunId, &Chain)| {
+        let is_recent = |chain: &&Chain| {
             u128::from(chain.span.to_ms) + keep.as_millis().max(chain.open_for_ms.into()) >= now_ms.into()
-                || Some(**run) == archive.label.latest
         };
-        let kept = archive.chains.iter().filter(is_kept).map(|(_, chain)| chain.base());
-        let kept = BTreeSet::from_iter(kept.chain([archive.choose(None)?.base()]));
+        let mut kept = BTreeSet::from_iter(archive.chains.values().filter(is_recent).map(Chain::base));
+        kept.insert(archive.choose(None)?.base());
+        // An older chain that is being followed reaches further than a base that has just been taken.
+        kept.extend(
+            archive.finished.iter().filter_map(|(run, _)| archive.chains.get(run)).map(Chain::base).max(),
+        );
         let chains = archive.chains.values().filter(|chain| kept.contains(&chain.base()));
         let needed = BTreeSet::from_iter(chains.flat_map(|chain| &chain.links).map(|&(run, _)| run));
         let mut runs = BTreeSet::from_iter(archive.chains.keys().copied());
         for &run in archive.unfinished.iter().chain(archive.unreadable.keys()) {
-            let idle_ms = if archive.unreadable.contains_key(&run) { keep.as_millis() as u64 } else { 0 };
+            let is_unreadable = archive.unreadable.contains_key(&run);
+            let idle_ms = if is_unreadable { keep.as_millis() as u64 } else { 0 };
             let since_ms = now_ms.saturating_sub(idle_ms.max(ABANDONED_AFTER_MS)) as i64;
             let objects = archive.place.objects(&run.folder()).await?;
-            runs.extend(
-                objects.iter().all(|it| it.last_modified.timestamp_millis() < since_ms).then_some(run),
-            );
+            let written_ms = objects.iter().map(|it| it.last_modified.timestamp_millis()).max();
+            // A run that has just begun has a folder before it has an object.
+            let is_dead = written_ms.map_or(is_unreadable, |ms| ms < since_ms);
+            let cannot_finish = !is_unreadable && archive.place.has(&run.closing()).await?;
+            runs.extend((is_dead || cannot_finish).then_some(run));
         }
         Ok(Self {
             runs: &runs - &needed,
             bases: &BTreeSet::from_iter(archive.chains.values().map(Chain::base)) - &kept,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::{Key, RowsBuilder, SLOTS, Timestamp};
+
+    use super::*;
+    use crate::archive::Piece;
+
+    /// Writes a full backup whose checksums are right. Its only piece ends with the slot `last`, and names these keys.
+    async fn write(place: &Place, run: RunId, last: u16, keys: &[&'static str]) -> Result<()> {
+        Archive::of_cluster(place, 0).await?;
+        let mut rows = RowsBuilder::default();
+        keys.iter().for_each(|&key| rows.push(&Key::data(key), None));
+        place.put(&run.rows(0, 0, 0), &rows.finish()).await?;
+        let piece = Piece { first: 0, last, source: Default::default(), attempt: 0, objects: 1 };
+        place.put(&run.base(), &vec![piece]).await?;
+        let last = Timestamp { counter: run.0, shard: 0 };
+        place.put(&run.head(1), &Some(Chain { links: vec![(run, 0)], last, ..Chain::default() })).await?;
+        place.note(&run.finishing(1)).await
+    }
+
+    fn quiet() -> Progress {
+        Progress::new(|_| {}, None)
+    }
+
+    #[tokio::test]
+    async fn a_backup_that_cannot_be_restored_neither_verifies_nor_displaces_a_good_one() -> Result<()> {
+        for (last, keys, flaw) in
+            [(SLOTS / 2, &[][..], "lacks slots"), (SLOTS - 1, &["a", "b"], "out of order")]
+        {
+            let place = Place::in_memory();
+            write(&place, RunId(1), SLOTS - 1, &[]).await?;
+            place.verify(&quiet()).await?;
+            write(&place, RunId(2), last, keys).await?;
+            assert!(place.verify(&quiet()).await.unwrap_err().to_string().contains(flaw));
+            assert!(
+                place.prune(Duration::ZERO, &quiet()).await.is_err() && place.has(&RunId(1).base()).await?
+            );
+            write(&place, RunId(3), SLOTS - 1, &[]).await?;
+            assert_eq!(place.prune(Duration::ZERO, &quiet()).await?.0, 2);
+            place.verify(&quiet()).await?;
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn the_late_head_of_a_run_that_was_pruned_as_abandoned_counts_for_nothing() -> Result<()> {
+        let (place, late) = (Place::in_memory(), RunId(2));
+        write(&place, RunId(1), SLOTS - 1, &[]).await?;
+        place.note(&late.closing()).await?;
+        let (links, last) = (vec![(RunId(1), 0), (late, 1)], Timestamp { counter: 2, shard: 0 });
+        place.put(&late.head(1), &Some(Chain { links, last, ..Chain::default() })).await?;
+        place.verify(&quiet()).await.map(drop)
     }
 }

@@ -9,7 +9,8 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use skein_data::{Cost, Key, Record, Row, Rows, Space, Timestamp, Version, Write};
 
-use super::{Replay, to_unix_time};
+use super::Replay;
+use super::sorter::shift_deadline;
 use crate::archive::{Piece, RunId};
 
 /// About how much is returned at a time.
@@ -117,8 +118,11 @@ impl PieceRows {
                 break;
             }
             self.changes = Changes::default();
-            self.replay.spill.read(self.next_slot, |key, row| self.changes.add(key, row))?;
+            self.replay.sorter.spill.read(self.next_slot, |key, row| self.changes.add(key, row))?;
             self.next_slot += 1;
+        }
+        for (slot, key, record) in &mut batch.rows {
+            shift_deadline(key, record, self.replay.sorter.to_unix_ms(*slot));
         }
         Ok(Some(batch.rows).filter(|rows| !rows.is_empty()))
     }
@@ -130,7 +134,6 @@ impl PieceRows {
         if key.space == Space::Deletion || (self.changes.is_flushed && key.space.is_flushed()) {
             return;
         }
-        record.iter_mut().for_each(|record| to_unix_time(&key, record, self.piece.source.offset_ms));
         if let Some(row) = self.changes.of(&key).remove(&key) {
             record = row.after(record.as_ref(), VERSION.latest);
         }

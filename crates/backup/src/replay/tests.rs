@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use skein_data::{
-    Handover, ListOp, MapStore, Op, Part, Records, RowsBuilder, Step, Token, TokenUse, TokenWindow, Value,
-    apply_alone, slot_of,
+    Handover, Key, ListOp, MapStore, Op, Part, Records, RowsBuilder, Space, Step, Token, TokenUse,
+    TokenWindow, Value, apply_alone, slot_of,
 };
+use skein_format::PieceSource;
 
 use super::*;
 use crate::archive::RunId;
@@ -138,8 +139,7 @@ async fn check(seed: u64) -> Result<()> {
     place.put_encoded(&run.segment(0), segment).await?;
 
     let chain = Chain { links: vec![(run, 1)], ..Chain::default() };
-    let replay =
-        Replay::new(&place, &chain, Cut { last, until_ms: None }, &Progress::new(|_| {}, None)).await?;
+    let replay = Replay::new(&place, &chain, Cut::At(last), &Progress::new(|_| {}, None)).await?;
     let mut found = Vec::new();
     for piece in pieces {
         let mut rows = PieceRows::new(replay.clone(), piece);

@@ -57,6 +57,9 @@ pub struct Args {
     /// For benchmarks: a delay to add one way on every link, such as 1ms
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     delay: Option<Duration>,
+    /// The cluster is for `skein restore`, and refuses clients until that has filled it
+    #[arg(long)]
+    for_restore: bool,
     /// Make no certificates or users. Whoever can reach a node can then do anything
     #[arg(long)]
     insecure: bool,
@@ -73,6 +76,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     config.delay = args.delay.unwrap_or(config.delay);
     config.rollback_tolerance = args.rollback_tolerance;
     config.locked = !args.insecure;
+    config.awaits_restore = args.for_restore;
     config.validate()?;
     let Some(out) = args.out.filter(|_| !args.plan) else {
         say!("{}", deployment.node_list().trim_end());
@@ -109,6 +113,11 @@ pub(super) fn say_how_to_install(config: &Config, out: &Path) -> anyhow::Result<
     );
     say!("  skein node --config /etc/skein/cluster.toml --id NODE --data DIR {lock}");
     say!("A shard serves once all its nodes run. Check that with:\n  skein status --connect {first}{login}");
+    if config.awaits_restore {
+        say!(
+            "Clients are refused until this has filled the cluster:\n  skein restore --from PLACE --dir {out}"
+        );
+    }
     if config.locked {
         say!("Keep {out} safe, and off the servers: whoever has it can do anything to the cluster.");
     }

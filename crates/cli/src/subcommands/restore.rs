@@ -18,7 +18,7 @@ pub struct Args {
     /// Where the backups are
     #[arg(long, value_name = "PLACE")]
     from: String,
-    /// A new folder, for a cluster on this machine. Or the folder from `skein init` of an empty deployment whose nodes run
+    /// A new folder, for a cluster on this machine. Or the folder from `skein init --for-restore` of a deployment whose nodes run
     #[arg(long, value_name = "NEW")]
     dir: PathBuf,
     /// The moment to restore, as a Unix time in milliseconds [default: the latest]
@@ -47,12 +47,15 @@ pub fn run(Args { from, dir, until, shards, replicas, port, locked, rate }: Args
         "{} is a cluster already; give a new folder, or leave out --shards, --replicas, --port and --locked if it has no data",
         dir.display()
     );
+    let is_awaited = !is_ours && RemoteCluster::load(&dir)?.config.awaits_restore;
     let time_ms = block_on(async {
         let restore = Restore::prepare(&Place::open(&from)?, until, rate.progress())
             .await
             .context("nothing was restored")?;
         if !is_ours {
-            return restore.fill(&RemoteCluster::load(&dir)?, false).await;
+            let time_ms = restore.fill(&RemoteCluster::load(&dir)?, false).await?;
+            note_restored(&dir)?;
+            return Ok(time_ms);
         }
         let keep_tokens = restore.keep_tokens();
         let cluster = LocalCluster::create(
@@ -76,5 +79,11 @@ pub fn run(Args { from, dir, until, shards, replicas, port, locked, rate }: Args
     let cluster = RemoteCluster::load(&dir)?;
     say!("  serving:  {}", cluster.config.first_node().client);
     say!("  status:   skein status --dir {}", dir.display());
+    if is_awaited {
+        say!(
+            "Copy {} to the servers, for it no longer awaits a restore. Then run `skein restart`.",
+            dir.join(CONFIG_FILE).display()
+        );
+    }
     Ok(())
 }

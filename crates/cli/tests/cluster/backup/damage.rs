@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use super::{Place, Running, export};
+use super::{Place, Running, export, is_in};
 use crate::harness::{Cluster, eventually, fails_saying, ok, succeeds};
 
 fn set_and_back_up(cluster: &Cluster, key: &str, place: &Place, options: &str) -> String {
@@ -19,9 +19,18 @@ fn any_file_that_is_changed_cut_lost_or_foreign_stops_a_restore_before_it_begins
         set_and_back_up(&cluster, key, &place, "");
         set_and_back_up(&other, key, &elsewhere, "");
     }
-    assert_eq!((place.files().len(), elsewhere.files().len()), (6, 6));
+    assert_eq!((place.files().len(), elsewhere.files().len()), (9, 9));
     for (file, foreign) in place.files().into_iter().zip(elsewhere.files()) {
         let sound = fs::read(&file).unwrap();
+        if is_in(&file, "finished") {
+            // It has no contents, and only shows the loss of others.
+            let verify = || succeeds(&mut place.command("verify-backup --from"));
+            let said = verify();
+            fs::remove_file(&file).unwrap();
+            assert_eq!(verify().lines().nth(1), said.lines().nth(1));
+            fs::write(&file, sound).unwrap();
+            continue;
+        }
         let mut flipped = sound.clone();
         *flipped.last_mut().unwrap() ^= 1;
         for bytes in [
@@ -39,8 +48,8 @@ fn any_file_that_is_changed_cut_lost_or_foreign_stops_a_restore_before_it_begins
     }
     fails_saying(&mut place.backup(&other, ""), "another cluster");
 
-    let last_head = place.files().into_iter().rfind(|file| file.ends_with("head")).unwrap();
-    fs::remove_dir_all(last_head.parent().unwrap()).unwrap();
+    let last_head = place.files().into_iter().rfind(|file| is_in(file, "heads")).unwrap();
+    fs::remove_dir_all(last_head.ancestors().nth(2).unwrap()).unwrap();
     place.restores_nothing("", "is missing");
     assert!(set_and_back_up(&cluster, "c", &place, "").contains("cannot be incremental"));
     assert!(export(&place.restore(1, ""), "").keys().eq(["a", "b", "c"]));
@@ -79,4 +88,13 @@ fn an_interrupted_backup_counts_for_nothing_and_pruning_keeps_what_the_latest_ne
     assert!(succeeds(&mut prune("0s")).contains("Deleted 2"));
     assert_eq!(place.files().iter().filter(|file| file.ends_with("base")).count(), 1);
     assert_eq!(export(&place.restore(2, ""), "").len(), 24);
+}
+
+#[test]
+fn no_backup_adds_to_one_that_cannot_be_restored() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    set_and_back_up(&cluster, "a", &place, "");
+    fs::write(place.files().iter().find(|file| is_in(file, "rows")).unwrap(), "damaged").unwrap();
+    assert!(set_and_back_up(&cluster, "b", &place, "").contains("cannot be incremental"));
+    assert!(export(&place.restore(1, ""), "").keys().eq(["a", "b"]));
 }

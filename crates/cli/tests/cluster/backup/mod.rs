@@ -85,6 +85,10 @@ impl Place {
     }
 }
 
+fn is_in(file: &Path, folder: &str) -> bool {
+    file.parent().unwrap().ends_with(folder)
+}
+
 /// A command that ends with its test.
 struct Running(Child);
 

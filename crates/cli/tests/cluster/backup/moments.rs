@@ -11,7 +11,7 @@ use skein_check::unix_ms;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Fault, LocalCluster, Spec};
 
-use super::{Place, Running, export, exported};
+use super::{Place, Running, export, exported, is_in};
 use crate::harness::{Cluster, TIMEOUT, dated, eventually, ok, skein, succeeds, text};
 
 const DEADLINE_MS: i64 = 4_102_444_800_000;
@@ -252,7 +252,7 @@ fn what_a_stalled_backup_adds_to_a_pruned_base_hides_no_other_backup() {
     let (cluster, place) = (keeping_changes_for_5_s(), Place::folder());
     let following = place.follow(&cluster);
     kill_process(Pid::from_child(&following.0), Signal::STOP).unwrap();
-    let head = place.files().into_iter().find(|file| file.ends_with("head")).unwrap();
+    let head = place.files().into_iter().find(|file| is_in(file, "heads")).unwrap();
     let late_upload = fs::read(&head).unwrap();
     assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
     succeeds(&mut place.backup(&cluster, "--full"));
@@ -326,4 +326,80 @@ fn a_backup_and_an_export_beside_a_paused_follower_are_dated_by_their_cut() {
     // Only a machine that stalls the writer lets the lease end.
     let count = count_in(&keys);
     assert!(keys.contains_key("lease") || answered_ms[count] - answered_ms[count - 2] >= LEASE_MS - 100);
+}
+
+/// A store may get any upload again, however long after its command has repeated it and gone on.
+#[test]
+fn no_upload_that_arrives_again_takes_back_a_backup() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    let mut first_uploads = BTreeMap::new();
+    let mut watch = || {
+        let files = place.files().into_iter().filter(|file| !file.to_string_lossy().contains('#'));
+        for (bytes, file) in files.filter_map(|file| Some((fs::read(&file).ok()?, file))) {
+            first_uploads.entry(file).or_insert(bytes);
+        }
+        first_uploads.clone()
+    };
+    for (round, options) in ["", "", "--full", "--follow"].into_iter().enumerate() {
+        let is_following = options == "--follow";
+        let mut backup = match is_following {
+            true => place.follow(&cluster),
+            false => Running(place.backup(&cluster, options).spawn().unwrap()),
+        };
+        watch();
+        assert_eq!(cluster.ask("s0a", &[format!("SET round {round}")]), ok());
+        if is_following {
+            kill_process(Pid::from_child(&backup.0), Signal::TERM).unwrap();
+        }
+        eventually("the backup", || (watch(), backup.0.try_wait().unwrap()).1.is_some());
+        assert!(backup.0.wait().unwrap().success());
+    }
+    let (uploads, reached_ms) = (watch(), reach_ms(&place));
+    assert!(succeeds(&mut place.command("prune-backup --keep 0s --from")).contains("Deleted 2"));
+    for (file, bytes) in uploads {
+        fs::create_dir_all(file.parent().unwrap()).and_then(|()| fs::write(&file, bytes)).unwrap();
+        assert_eq!(reach_ms(&place), reached_ms, "{file:?}");
+    }
+    assert_eq!(place.restore(1, "").ask("s0a", &["GET round"]), text(3));
+}
+
+#[test]
+fn a_deadline_that_a_reboot_has_put_off_is_restored_so_even_if_its_slot_has_moved() {
+    let (cluster, place) = (Cluster::start(2), Place::folder());
+    let keys = [cluster.key(0, "hold"), cluster.key(1, "hold")];
+    keys.iter().for_each(|key| assert_eq!(cluster.ask("s0a", &[format!("SET {key} ann EX 9999")]), ok()));
+    succeeds(&mut place.backup(&cluster, ""));
+    // Only the time of shard 0 stands still.
+    cluster.local.stop().unwrap();
+    cluster.ids()[..3]
+        .iter()
+        .for_each(|id| _ = fs::remove_file(cluster.local.data_dir(id).join("time.note")));
+    sleep(Duration::from_secs(3));
+    cluster.local.start().unwrap();
+    let check = || {
+        assert!(!succeeds(&mut place.backup(&cluster, "")).contains("cannot be incremental"));
+        // That is as of a base of its own.
+        let deadlines = export(&cluster, "");
+        for (key, line) in export(&place.restore(1, ""), "") {
+            let [found, wanted] = [&line, &deadlines[&key]].map(|it| it["expires_at_ms"].as_i64().unwrap());
+            assert!(found.abs_diff(wanted) < 1_500, "{key} ends at {found}, and not at {wanted}");
+        }
+    };
+    check();
+    cluster.move_slots("0-16383", 1);
+    check();
+}
+
+#[test]
+fn a_following_backup_that_is_restarted_saves_while_it_checks_the_earlier_ones() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    succeeds(&mut place.backup(&cluster, ""));
+    // Reading a pipe never ends.
+    let rows = place.files().into_iter().find(|file| is_in(file, "rows")).unwrap();
+    fs::remove_file(&rows).unwrap();
+    succeeds(std::process::Command::new("mkfifo").arg(rows));
+    let _following = Running(place.backup(&cluster, "--follow").spawn().unwrap());
+    eventually("saves", || place.files().iter().filter(|file| is_in(file, "heads")).count() > 3);
+    assert_eq!(place.files().iter().filter(|file| file.ends_with("base")).count(), 1);
 }

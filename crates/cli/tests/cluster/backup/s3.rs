@@ -83,8 +83,8 @@ fn a_bucket_holds_backups_that_are_taken_under_faults() {
     place.restores_nothing("", "403");
 }
 
-/// Starts a backup behind a proxy, which holds each upload of the label until the sender that it gives for it is dropped.
-fn stall_at_labels(mut backup: Command, ports: &Ports) -> (Running, Receiver<Sender<()>>) {
+/// Starts a backup behind a proxy, which holds each note that it has finished until the sender that it gives for it is dropped.
+fn stall_at_finish(mut backup: Command, ports: &Ports) -> (Running, Receiver<Sender<()>>) {
     let (proxy, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), ports.first() + 6);
     backup.env("AWS_ENDPOINT_URL", format!("http://{}", proxy.local_addr().unwrap()));
     let (stalled, stalls) = channel();
@@ -93,7 +93,7 @@ fn stall_at_labels(mut backup: Command, ports: &Ports) -> (Running, Receiver<Sen
         let (mut from, mut to) = (server.try_clone()?, client.try_clone()?);
         thread::spawn(move || io::copy(&mut from, &mut to));
         while let length @ 1.. = client.read(&mut bytes)? {
-            if bytes[..length].starts_with(b"PUT /backups/rail/prod/skein-backup") {
+            if bytes[..length].starts_with(b"PUT /backups/rail/prod/finished/") {
                 let (hold, held) = channel();
                 stalled.send(hold).unwrap();
                 _ = held.recv();
@@ -112,13 +112,13 @@ fn stall_at_labels(mut backup: Command, ports: &Ports) -> (Running, Receiver<Sen
 }
 
 #[test]
-fn a_full_backup_that_is_pruned_before_its_label_fails_and_hides_no_other() {
+fn a_full_backup_that_is_pruned_before_its_finish_fails_and_hides_no_other() {
     let (mut place, ports) = (Place::folder(), Ports::reserve(3).unwrap());
     let Some(_server) = start_server(&mut place, &ports) else { return };
     let cluster = Cluster::start(1);
     assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
     let following = place.follow(&cluster);
-    let (mut slow, stalls) = stall_at_labels(place.backup(&cluster, "--full"), &ports);
+    let (mut slow, stalls) = stall_at_finish(place.backup(&cluster, "--full"), &ports);
     let stall = stalls.recv_timeout(TIMEOUT).unwrap();
     eventually("the older backup to reach further", || {
         succeeds(&mut place.command("prune-backup --keep 0s --from")).contains("Deleted 1")
@@ -131,19 +131,19 @@ fn a_full_backup_that_is_pruned_before_its_label_fails_and_hides_no_other() {
 }
 
 #[test]
-fn an_incremental_backup_that_is_pruned_before_its_label_takes_a_new_base() {
+fn an_incremental_backup_that_is_pruned_before_its_finish_takes_a_new_base() {
     let (mut place, ports) = (Place::folder(), Ports::reserve(3).unwrap());
     let Some(_server) = start_server(&mut place, &ports) else { return };
     let cluster = Cluster::start(1);
     succeeds(&mut place.backup(&cluster, ""));
-    let (mut slow, stalls) = stall_at_labels(place.backup(&cluster, ""), &ports);
+    let (mut slow, stalls) = stall_at_finish(place.backup(&cluster, ""), &ports);
     let stall = stalls.recv_timeout(TIMEOUT).unwrap();
     succeeds(&mut place.backup(&cluster, "--full"));
     assert!(succeeds(&mut place.command("prune-backup --keep 0s --from")).contains("Deleted 2"));
     assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
     drop(stall);
     let stall = stalls.recv_timeout(TIMEOUT).expect("a new base");
-    // The label now names the pruned run.
+    // A note now names the pruned run.
     succeeds(&mut place.command("verify-backup --from"));
     drop(stall);
     assert!(slow.0.wait().unwrap().success());

@@ -6,6 +6,7 @@ use skein_cluster::{Address, Fault, LocalCluster, Ports, Spec};
 use skein_data::RestoreStage;
 
 use super::{Place, Running, export};
+use crate::deployment::Deployment;
 use crate::harness::{Cluster, TIMEOUT, dated, eventually, fails_saying, ok, skein, succeeds, text};
 
 #[test]
@@ -159,4 +160,35 @@ fn a_client_that_waits_for_a_restores_new_cluster_never_sees_it_empty() {
     restored.resize("add-shard");
     restored.move_slots("0-16383", 1);
     assert_eq!(restored.ask("s1a", &["GET seat"]), text("ada"));
+}
+
+#[test]
+fn a_deployment_that_is_made_for_a_restore_refuses_its_clients_until_it_has_the_data() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    let charge = ["MULTI".to_owned(), dated("ONCE charge"), "INCR sold".to_owned(), "EXEC".to_owned()];
+    assert_eq!(cluster.ask("s0a", &["SET sold 7"]), ok());
+    let answer = cluster.ask("s0a", &charge);
+    succeeds(&mut place.backup(&cluster, ""));
+
+    let mut new = Deployment::new("--for-restore");
+    new.start(&["s0a", "s0b", "s0c"]);
+    let remote = new.remote();
+    eventually("a leader", || new.status().is_serving());
+    let resend = || {
+        let client =
+            Connection::open_as(&remote.config.first_node().client, remote.credentials.as_ref(), TIMEOUT);
+        client.unwrap().pipeline(&charge).unwrap().pop().unwrap()
+    };
+    assert!(resend().is_error("REFUSED"));
+    eventually("a warning", || {
+        succeeds(&mut new.skein("status --dir prod")).contains("`skein restore` has finished")
+    });
+    let mut restoring = Running(place.restore_into(&new.path("prod"), "").spawn().unwrap());
+    eventually("the saved answer", || {
+        let reply = resend();
+        assert!(reply == answer || reply.is_error("REFUSED"), "{reply:?}");
+        reply == answer
+    });
+    assert!(restoring.0.wait().unwrap().success() && !new.remote().config.awaits_restore);
+    assert_eq!(new.ask("s0b", "GET sold"), text(8));
 }

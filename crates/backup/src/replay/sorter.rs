@@ -1,0 +1,109 @@
+//! Sorting the changes by slot, and following each slot's owner and time.
+//!
+//! Keys expire by their shard's time, which stands still while all its machines are down. That puts off every deadline, with no change to its
+//! key. So deadlines are kept in the time of the shard that the slot's piece is from, and become Unix times only as of the cut.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use skein_data::{Change, Key, Record, Row, ShardId, Space};
+use skein_format::{Index, PieceSource};
+
+use super::spill::Spill;
+use crate::archive::{Parts, Piece};
+
+pub(super) struct Sorter {
+    slots: Vec<Slot>,
+    /// How far each shard's time is ahead of Unix time, as of this block of its log.
+    offsets_ms: BTreeMap<ShardId, (Index, i64)>,
+    pub spill: Spill,
+}
+
+struct Slot {
+    piece: PieceSource,
+    /// As of the last change or of the piece, whichever is later.
+    owner: ShardId,
+    /// What its moves have added to its deadlines.
+    shift_ms: i64,
+}
+
+impl Slot {
+    fn lacks(&self, shard: ShardId, change: &Change) -> bool {
+        change.timestamp > self.piece.epoch && (shard != self.piece.shard || change.index > self.piece.index)
+    }
+}
+
+impl Sorter {
+    pub fn new(pieces: &[Piece]) -> Result<Self> {
+        let mut sorter = Self { slots: Vec::new(), offsets_ms: BTreeMap::new(), spill: Spill::new()? };
+        for &Piece { first, last, source, .. } in pieces {
+            sorter.slots.extend((first..=last).map(|_| Slot {
+                piece: source,
+                owner: source.shard,
+                shift_ms: 0,
+            }));
+            sorter.note_offset(source.shard, source.index, source.offset_ms);
+        }
+        Ok(sorter)
+    }
+
+    fn note_offset(&mut self, shard: ShardId, index: Index, offset_ms: i64) {
+        let known = self.offsets_ms.entry(shard).or_default();
+        if index >= known.0 {
+            *known = (index, offset_ms);
+        }
+    }
+
+    /// Takes in a [reading of the shards' times](crate::archive::reading).
+    pub fn add_reading(&mut self, parts: &Parts) {
+        for (shard, change) in parts {
+            self.offsets_ms.entry(*shard).or_default().1 = change.offset_ms;
+        }
+    }
+
+    pub fn add(&mut self, parts: &Parts) -> Result<()> {
+        parts.iter().for_each(|(shard, change)| self.note_offset(*shard, change.index, change.offset_ms));
+        parts.iter().try_for_each(|(shard, change)| self.add_change(*shard, change))
+    }
+
+    fn add_change(&mut self, shard: ShardId, change: &Change) -> Result<()> {
+        if let Some(flip) = change.flip {
+            let slots = self.slots[flip.first.into()..=flip.last.into()].iter_mut();
+            for slot in slots.filter(|slot| change.timestamp > slot.piece.epoch) {
+                slot.shift_ms += self.offsets_ms[&flip.to].1 - self.offsets_ms[&slot.owner].1;
+                slot.owner = flip.to;
+            }
+        }
+        if change.flushes {
+            for (number, slot) in (0..).zip(&self.slots) {
+                if slot.owner == shard && slot.lacks(shard, change) {
+                    self.spill.push(number, &Key::all(), &Row::Write(None))?;
+                }
+            }
+        }
+        for (key, mut row) in change.rows() {
+            let Some(number) = key.moves_with() else { continue };
+            let slot = &self.slots[usize::from(number)];
+            if slot.lacks(shard, change) {
+                if let Row::Write(Some(record)) = &mut row {
+                    shift_deadline(&key, record, -slot.shift_ms);
+                }
+                self.spill.push(number, &key, &row)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What to add to a deadline of this slot, in its piece or among its changes, to get a Unix time.
+    pub fn to_unix_ms(&self, slot: u16) -> i64 {
+        let slot = &self.slots[usize::from(slot)];
+        slot.shift_ms - self.offsets_ms[&slot.owner].1
+    }
+}
+
+/// A token's date is no shard's time, and stays.
+pub(super) fn shift_deadline(key: &Key, record: &mut Record, by_ms: i64) {
+    if key.space == Space::Data {
+        record.deadline_ms = record.deadline_ms.map(|ms| ms.saturating_add_signed(by_ms));
+    }
+}
