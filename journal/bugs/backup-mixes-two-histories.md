@@ -18,8 +18,18 @@ another history. The feed then stops, and a backup takes a new base.
 
 Edges in all cursors would need one rule less, but a transaction's line would be longer, and differ between readers.
 
-A rollback can still pass for a cursor with edges if, on every shard, the first frame afterwards has more blocks than were undone, or the clocks went back too.
+Those two rules alone still missed a rollback if the first frame afterwards had more blocks than were undone, or if the timestamps repeated, as when the clocks went back too.
+So a cursor also names the ballot that wrote each of those blocks, or its transaction's first. A node sends its log's ballots in front of its frames, and no two histories share a ballot.
+A replica whose log is shorter than the cursor's is asked for a tick, which shows whether it is only behind.
+
+The ballots follow the old fields of a cursor, and come only to a reader that asks. So no stored format has changed. The first two rules remain for cursors and nodes of 0.2.0, and for removed shards.
+A transaction's cursor still misses a rollback of other shards alone.
+
+## Cost
+
+About 17 more characters in a transaction's cursor, and as many for each shard in the others. An answer can wait some milliseconds until the node has published its ballots.
 
 ## Test
 
 `a_backup_after_all_folders_were_rolled_back_has_nothing_that_was_undone` and `no_cursor_from_an_undone_history_can_be_resumed` in the cluster tests.
+For the ballots, `a_rollback_is_noticed_although_the_timestamps_repeat` there, and `another_history_is_noticed_although_all_its_timestamps_are_the_same` in `skein-changes`.

@@ -9,7 +9,8 @@ use base64::display::Base64Display;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 use skein_data::{ShardId, Timestamp};
-use skein_format::{Edge, OriginTag, encode};
+use skein_format::{Edge, OriginTag, Position, encode};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Its letter keeps a cursor from looking like an option, and its digit is the version.
@@ -24,6 +25,9 @@ pub struct Cursor {
     pub(crate) member: Option<u16>,
     /// Unless it is a transaction's, how far the shards' logs are known to have got.
     pub(crate) seen: BTreeMap<ShardId, Edge>,
+    /// Blocks that the logs must have: those at the edges, or one of its transaction. In the text they follow the rest, if there are any.
+    #[serde(skip)]
+    pub(crate) blocks: SmallVec<[(ShardId, Position); 1]>,
 }
 
 /// The logs that a reader needs from some place on.
@@ -60,13 +64,25 @@ impl Cursor {
     /// The place after all timestamps with this counter. `origins` has every shard that may own slots there, in order.
     pub fn new(cluster: u64, origins: &[(ShardId, OriginTag)], counter: u64) -> Self {
         let scope = Arc::new(Scope::new(cluster, origins));
-        Self { scope, timestamp: Self::end_of(counter), member: None, seen: BTreeMap::new() }
+        Self {
+            scope,
+            timestamp: Self::end_of(counter),
+            member: None,
+            seen: BTreeMap::new(),
+            blocks: SmallVec::new(),
+        }
     }
 
     /// The same place, but only in logs that have these edges.
     #[must_use]
     pub fn having_seen(self, edges: impl IntoIterator<Item = (ShardId, Edge)>) -> Self {
         Self { seen: edges.into_iter().collect(), ..self }
+    }
+
+    /// The same place, but only in logs that have these blocks.
+    #[must_use]
+    pub fn having_blocks(self, blocks: impl IntoIterator<Item = (ShardId, Position)>) -> Self {
+        Self { blocks: blocks.into_iter().collect(), ..self }
     }
 
     /// The last timestamp with this counter.
@@ -105,6 +121,7 @@ impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = Vec::with_capacity(48);
         encode(self, &mut bytes);
+        self.blocks.iter().for_each(|block| encode(block, &mut bytes));
         bytes.extend(checksum(&bytes));
         write!(f, "{PREFIX}{}", Base64Display::new(&bytes, &BASE64_URL_SAFE_NO_PAD))
     }
@@ -118,9 +135,12 @@ impl FromStr for Cursor {
             BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(PREFIX).ok_or(BadCursor)?).or(Err(BadCursor))?;
         let (encoded, _) =
             bytes.split_last_chunk().filter(|(encoded, sum)| checksum(encoded) == **sum).ok_or(BadCursor)?;
-        postcard::from_bytes(encoded)
-            .ok()
-            .filter(|cursor: &Self| cursor.shards().next().is_some())
-            .ok_or(BadCursor)
+        let (mut cursor, mut rest) = postcard::take_from_bytes::<Self>(encoded).or(Err(BadCursor))?;
+        while !rest.is_empty() {
+            let block;
+            (block, rest) = postcard::take_from_bytes(rest).or(Err(BadCursor))?;
+            cursor.blocks.push(block);
+        }
+        if cursor.shards().next().is_some() { Ok(cursor) } else { Err(BadCursor) }
     }
 }

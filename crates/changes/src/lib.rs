@@ -9,6 +9,7 @@
 
 mod cursor;
 mod frame;
+mod lineage;
 mod merge;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,8 @@ pub use skein_format::{Edge, OriginTag, Stretch};
 
 pub use self::cursor::{BadCursor, Cursor};
 pub use self::frame::{Frame, Head, Want};
-pub use self::merge::{Commit, Merge, NewOrigin};
+pub use self::lineage::Lineage;
+pub use self::merge::{Commit, Merge, NewOrigin, Reach};
 
 /// A replica's answer ends with the frame that takes it to this size.
 pub const ENOUGH_BYTES: u64 = 1 << 20;

@@ -3,18 +3,18 @@
 //! 1. A transaction comes out once every shard that is read has resolved its timestamp. Then all its parts are in, and nothing can precede it.
 //! 2. The shards that own slots are read. A flip adds its target before it comes out, and a shard is dropped once it has no slots and no changes left.
 //! 3. A shard's origin never changes. A new one may have lost transactions that have come out.
-//! 4. Nor does its log. Shards that went back to copies of their folders keep their origins. But they lack the cursor's transaction, or have a later
-//!    timestamp in a block than was seen there.
+//! 4. Nor does its log. Shards that went back to copies of their folders keep their origins. But their [`Lineage`] lacks a block that the cursor
+//!    names. Where there is none to ask, they mostly lack the cursor's transaction, or have a later timestamp in a block than was seen there.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skein_data::{Change, Edit, ShardId, Timestamp};
-use skein_format::{Edge, Stretch};
+use skein_format::{Edge, Index, Position, Stretch};
 use smallvec::SmallVec;
 
 use crate::cursor::Scope;
-use crate::{Cursor, Frame, Want};
+use crate::{Cursor, Frame, Lineage, Want};
 
 /// How much of one shard's changes a merge holds by default, as they are encoded.
 const ROOM_BYTES: usize = 64 << 20;
@@ -53,6 +53,15 @@ impl Commit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NewOrigin;
 
+/// How much a merge knows of a shard's log.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reach {
+    /// It has the [`Lineage`] up to this block.
+    pub checked: Index,
+    /// The log once had this block.
+    pub committed: Index,
+}
+
 /// The state of one reader.
 #[derive(Clone, Debug)]
 pub struct Merge {
@@ -79,6 +88,9 @@ struct Shard {
     last: Option<Stretch>,
     /// The furthest place that is known of its log.
     seen: Edge,
+    /// A block that the log must have, and with it all earlier ones.
+    block: Option<Position>,
+    lineage: Lineage,
     /// The flip for which it was added.
     needed_for: Timestamp,
 }
@@ -93,6 +105,8 @@ impl Shard {
             ceiling: u64::MAX,
             last: None,
             seen: Edge::default(),
+            block: None,
+            lineage: Lineage::default(),
             needed_for,
         }
     }
@@ -127,6 +141,7 @@ impl Merge {
     pub fn with_room(cursor: Cursor, room_bytes: usize) -> Self {
         let shard = |id| Shard {
             seen: cursor.seen.get(&id).copied().unwrap_or_default(),
+            block: cursor.blocks.iter().find(|(of, _)| *of == id).map(|&(_, block)| block),
             ..Shard::new(cursor.passed(), Timestamp::default())
         };
         let shards = cursor.shards().map(|id| (id, shard(id))).collect();
@@ -156,6 +171,26 @@ impl Merge {
     /// The last stretch that each shard has sent, if any.
     pub fn stretches(&self) -> impl Iterator<Item = Option<Stretch>> + Clone {
         self.shards.values().map(|shard| shard.last)
+    }
+
+    /// How much it knows of a shard's log.
+    pub fn reach(&self, id: ShardId) -> Reach {
+        let reach = |shard: &Shard| Reach {
+            checked: shard.lineage.end,
+            committed: shard.seen.index.max(shard.block.unwrap_or_default().index),
+        };
+        self.shards.get(&id).map(reach).unwrap_or_default()
+    }
+
+    /// Checks the history of the replica whose frames come next. `lineage` must cover both blocks of the shard's [`Reach`], and those frames.
+    pub fn follow(&mut self, id: ShardId, lineage: Lineage) -> Result<(), NewOrigin> {
+        let Some(shard) = self.shards.get_mut(&id) else { return Ok(()) };
+        if shard.block.is_some_and(|block| lineage.at(block.index) != Some(block)) {
+            return Err(NewOrigin);
+        }
+        shard.block = lineage.at(lineage.end);
+        shard.lineage.extend(lineage);
+        Ok(())
     }
 
     /// Takes in a frame from any replica of the shard. One that does not follow on what the merge has is ignored.
@@ -230,7 +265,7 @@ impl Merge {
             self.is_rescoped = true;
             return Ok(None);
         }
-        let mut parts = SmallVec::new();
+        let mut parts = SmallVec::<[_; 1]>::new();
         for (&id, shard) in &mut self.shards {
             if let Some(entry) = shard.pending.first_entry().filter(|entry| *entry.key() == timestamp) {
                 let (change, bytes) = entry.remove();
@@ -240,6 +275,8 @@ impl Merge {
         }
         (self.cursor.timestamp, self.cursor.member) = (timestamp, None);
         self.cursor.seen.clear();
+        let block = |(id, change): &(ShardId, Change)| Some((*id, self.shards[id].lineage.at(change.index)?));
+        self.cursor.blocks = parts.iter().find_map(block).into_iter().collect();
         Ok(Some(Commit { timestamp, parts, cursor: self.cursor.clone() }))
     }
 
@@ -248,6 +285,8 @@ impl Merge {
         if Cursor::end_of(counter) > self.cursor.timestamp {
             (self.cursor.timestamp, self.cursor.member) = (Cursor::end_of(counter), None);
             self.cursor.seen = self.shards.iter().map(|(&id, shard)| (id, shard.seen)).collect();
+            let block = |(&id, shard): (_, &Shard)| Some((id, shard.lineage.at(shard.seen.index)?));
+            self.cursor.blocks = self.shards.iter().filter_map(block).collect();
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::{Method, StatusCode};
-use skein_changes::{Commit, Cursor, ENOUGH_BYTES, Frame, Merge, Stretch, Want};
+use skein_changes::{Commit, Cursor, ENOUGH_BYTES, Frame, Lineage, Merge, Reach, Stretch, Want};
 use skein_data::ShardId;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -50,7 +50,7 @@ pub struct Reader {
     merge: Merge,
     /// Each shard's poller, unless it is at work.
     pollers: BTreeMap<ShardId, Option<Poller>>,
-    polls: JoinSet<(Poller, Vec<Frame>, Result<(), FeedError>)>,
+    polls: JoinSet<(Poller, Answer, Result<(), FeedError>)>,
     delays: BTreeMap<ShardId, String>,
     /// It comes after the transactions that are complete without it.
     failure: Option<FeedError>,
@@ -106,10 +106,11 @@ impl Reader {
             let idle =
                 self.pollers.entry(shard).or_insert_with(|| Some(Poller::new(self.shared.clone(), shard)));
             if let Some(mut poller) = idle.take() {
+                let reach = self.merge.reach(shard);
                 self.polls.spawn(async move {
-                    let mut frames = Vec::new();
-                    let result = poller.poll(want, &mut frames).await;
-                    (poller, frames, result)
+                    let mut answer = Answer::default();
+                    let result = poller.poll(want, reach, &mut answer).await;
+                    (poller, answer, result)
                 });
             }
         }
@@ -117,7 +118,7 @@ impl Reader {
 
     fn take_in(
         &mut self,
-        (poller, frames, result): (Poller, Vec<Frame>, Result<(), FeedError>),
+        (poller, Answer { lineage, frames }, result): (Poller, Answer, Result<(), FeedError>),
         commits: &mut Vec<Commit>,
     ) -> Result<(), FeedError> {
         let shard = poller.replicas.shard;
@@ -131,6 +132,7 @@ impl Reader {
             None => self.delays.remove(&shard),
         };
         self.pollers.insert(shard, Some(poller));
+        lineage.into_iter().try_for_each(|lineage| self.merge.follow(shard, lineage))?;
         frames.into_iter().try_for_each(|frame| self.merge.add(shard, frame))?;
         self.shared.latest.store(self.merge.latest(), Relaxed);
         while let Some(commit) = self.merge.pop()? {
@@ -138,6 +140,13 @@ impl Reader {
         }
         if is_wanted { result } else { Ok(()) }
     }
+}
+
+/// What a replica has sent.
+#[derive(Debug, Default)]
+struct Answer {
+    lineage: Option<Lineage>,
+    frames: Vec<Frame>,
 }
 
 /// Fetches one shard's frames.
@@ -167,11 +176,11 @@ impl Poller {
     }
 
     /// Asks one replica once, and turns to another if that is of no use.
-    async fn poll(&mut self, want: Want, frames: &mut Vec<Frame>) -> Result<(), FeedError> {
+    async fn poll(&mut self, want: Want, reach: Reach, answer: &mut Answer) -> Result<(), FeedError> {
         tokio::time::sleep_until(self.due).await;
         self.due = Instant::now() + POLL_EVERY;
         let (address, count) = self.replicas.current();
-        let Err(miss) = self.fetch(want, frames).await else { return Ok(()) };
+        let Err(miss) = self.fetch(want, reach, answer).await else { return Ok(()) };
         let new = || Trouble { since: Instant::now(), reason: String::new(), gaps: BTreeSet::new() };
         let Trouble { since, reason, gaps } = self.trouble.get_or_insert_with(new);
         match miss {
@@ -192,16 +201,34 @@ impl Poller {
         Ok(())
     }
 
+    /// A replica whose log is too short is either behind, or has been rolled back. A new tick shows which, since it goes to the end of the log.
+    async fn await_block(&mut self, committed: u64) -> Result<(), Miss> {
+        let (_, body) = self.replicas.ask(Method::POST, "tick/0", Bytes::new()).await?;
+        match postcard::from_bytes::<Stretch>(&body) {
+            Ok(ticked) if ticked.to.index > committed => Ok(()),
+            Ok(_) => Err(Miss::Fatal(FeedError::NewOrigin)),
+            Err(error) => Err(Miss::Passing(error.to_string())),
+        }
+    }
+
     async fn fetch(
         &mut self,
         want @ Want { above, after }: Want,
-        frames: &mut Vec<Frame>,
+        Reach { checked, committed }: Reach,
+        Answer { lineage, frames }: &mut Answer,
     ) -> Result<(), Miss> {
         let Shared { name, position, latest, .. } = &*self.shared;
-        let request =
-            format!("read/{above}/{after}/{}/{name}/{}", latest.load(Relaxed), position.load(Relaxed));
+        let request = format!(
+            "read/{above}/{after}/{}/{name}/{}?{checked}",
+            latest.load(Relaxed),
+            position.load(Relaxed)
+        );
         let (status, body) = self.replicas.ask(Method::GET, &request, Bytes::new()).await?;
         let mut rest = &body[..];
+        *lineage = Lineage::take(&mut rest);
+        if lineage.take_if(|lineage| lineage.end < committed).is_some() {
+            return self.await_block(committed).await;
+        }
         frames.extend(std::iter::from_fn(|| Frame::take(&mut rest)));
         // A damaged frame is a gap too.
         let last = frames.last().filter(|_| status == StatusCode::OK).ok_or(Miss::Gap)?.stretch;

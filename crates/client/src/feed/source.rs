@@ -7,7 +7,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use hyper::Method;
 use serde::de::DeserializeOwned;
-use skein_changes::{Cursor, Directory, Stretch, UNNAMED, is_reader_name};
+use skein_changes::{Cursor, Directory, Lineage, Stretch, UNNAMED, is_reader_name};
 use skein_data::{ShardId, Timestamp};
 use tokio::task::JoinSet;
 
@@ -64,7 +64,7 @@ impl Source {
     /// Has the cluster record its changes. Every write that was acknowledged before the call is behind the cursor, and every
     /// one that is sent after it is ahead.
     pub async fn now(&self) -> Result<Cursor, FeedError> {
-        let mut stretches = BTreeMap::<ShardId, Stretch>::new();
+        let (mut stretches, mut blocks) = (BTreeMap::<ShardId, Stretch>::new(), BTreeMap::new());
         let mut shards = self.nodes.directory().owners.clone();
         // The first tick finds out a shard's clock. A second raises it to the latest, and shows where slots may have gone by then.
         let (mut counter, mut is_settled) = (0, false);
@@ -78,7 +78,10 @@ impl Source {
             }
             is_settled = true;
             for (shard, answer) in ticks.join_all().await {
-                let Some((stretch, directory)) = answer? else { return Box::pin(self.now()).await };
+                let Some(((stretch, directory), lineage)) = answer? else {
+                    return Box::pin(self.now()).await;
+                };
+                blocks.extend(lineage.and_then(|lineage| Some((shard, lineage.at(stretch.to.index)?))));
                 if stretches.insert(shard, stretch).is_none() {
                     (counter, is_settled) = (counter.max(stretch.to.highest), false);
                 }
@@ -88,7 +91,9 @@ impl Source {
         }
         let origins = Vec::from_iter(stretches.iter().map(|(&shard, stretch)| (shard, stretch.origin)));
         let edges = stretches.iter().map(|(&shard, stretch)| (shard, stretch.to));
-        Ok(Cursor::new(self.nodes.directory().cluster, &origins, counter).having_seen(edges))
+        Ok(Cursor::new(self.nodes.directory().cluster, &origins, counter)
+            .having_seen(edges)
+            .having_blocks(blocks))
     }
 
     /// Makes a **mark**: a cut that has every write acknowledged before the call, and that respects real time. If it has a write, it has
@@ -97,7 +102,7 @@ impl Source {
         let mut shards = Vec::from_iter(self.now().await?.shards());
         loop {
             let list = Vec::from_iter(shards.iter().map(ShardId::to_string)).join(",");
-            let counter = self.order(shards[0], &format!("mark/{list}")).await?;
+            let counter = self.order(shards[0], &format!("mark/{list}")).await?.map(|(counter, _)| counter);
             let marked = std::mem::replace(&mut shards, self.now().await?.shards().collect());
             if let Some(counter) = counter.filter(|_| shards.iter().all(|shard| marked.contains(shard))) {
                 return Ok(Cursor::end_of(counter));
@@ -110,18 +115,18 @@ impl Source {
         Reader::new(self.nodes.clone(), self.name.clone(), cursor)
     }
 
-    /// Has any replica of `shard` carry out a request. Returns `None` if a shard that it needs has been removed.
+    /// Has any replica of `shard` carry out a request. A lineage may follow the answer. Returns `None` if a shard that it needs has been removed.
     async fn order<T: DeserializeOwned>(
         &self,
         shard: ShardId,
         request: &str,
-    ) -> Result<Option<T>, FeedError> {
+    ) -> Result<Option<(T, Option<Lineage>)>, FeedError> {
         let (mut replicas, began) = (Replicas::new(self.nodes.clone(), shard), Instant::now());
         while !self.nodes.directory().is_removed(shard) {
             let reason = match replicas.ask(Method::POST, request, Bytes::new()).await {
                 Ok((status, _)) if !status.is_success() => break,
-                Ok((_, body)) => match postcard::from_bytes(&body) {
-                    Ok(answer) => return Ok(Some(answer)),
+                Ok((_, body)) => match postcard::take_from_bytes(&body) {
+                    Ok((answer, mut rest)) => return Ok(Some((answer, Lineage::take(&mut rest)))),
                     Err(error) => error.to_string(),
                 },
                 Err(Miss::Fatal(error)) => return Err(error),

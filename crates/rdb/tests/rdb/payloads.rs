@@ -165,3 +165,14 @@ fn no_damage_gives_a_panic_or_a_value_that_breaks_a_rule() {
         }
     }
 }
+
+/// Redis 8.8 to 8.10 and Valkey 9.1 want the size of such an entry in two bytes, and earlier releases in three. No bytes suit both.
+#[test]
+#[should_panic(expected = "Redis 8.8 rejects")]
+fn a_stream_with_a_word_of_16378_bytes_suits_redis_8_8() {
+    let payload = encode(&Value::Collection(stream(&[vec![b'v'; 16_378].into()])));
+    assert!(
+        payload.windows(4).any(|bytes| bytes == b"vv\x7f\xff"),
+        "Redis 8.8 rejects the size in three bytes"
+    );
+}

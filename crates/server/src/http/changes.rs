@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::extract::{DefaultBodyLimit, Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use skein_changes::{Directory, Head, Want, is_reader_name};
+use skein_changes::{Directory, Head, Lineage, Want, is_reader_name};
 use skein_data::ShardId;
 use skein_protocol::{Role, Stretch, Tick};
 use skein_storage::ChangeLog;
@@ -26,6 +26,8 @@ const TICK_AGAIN: (Duration, u32) = (Duration::from_millis(250), 60);
 
 /// How often it looks whether its tick has been applied.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+const PUBLISH_TIMEOUT: Duration = Duration::from_secs(5);
 
 const MAX_FILE_BYTES: usize = 1 << 30;
 
@@ -138,10 +140,34 @@ async fn tick(
         post_tick(&node, at_least, nonce);
         // Only the last nonce shows, so two readers that start together must not stay in step.
         if let Ok(stretch) = timeout(TICK_AGAIN.0 + Duration::from_millis(nonce % 128), applied()).await {
-            return Ok(encoded(&(stretch, directory(&node))));
+            let lineage = lineage(&node, stretch.to.index, stretch.to.index).await?;
+            return Ok([encoded(&(stretch, directory(&node))), lineage].concat());
         }
     }
     Err((StatusCode::SERVICE_UNAVAILABLE, "its shard commits nothing\n"))
+}
+
+/// The encoded lineage from the block `since` on, once it covers an `applied` one. The event loop publishes it only every few milliseconds.
+async fn lineage(node: &Observer, since: u64, applied: u64) -> Result<Vec<u8>, Failure> {
+    let published = async || loop {
+        let history = node.stats.loop_stats.lock().status.as_ref().map(|status| status.committed.clone());
+        match history.filter(|history| history.end().index >= applied) {
+            Some(history) => return Lineage::of(&history, since).encode(),
+            None => sleep(LOOK_EVERY).await,
+        }
+    };
+    timeout(PUBLISH_TIMEOUT, published())
+        .await
+        .or(Err((StatusCode::SERVICE_UNAVAILABLE, "this node is stalled\n")))
+}
+
+/// The last block of these frames.
+fn last_block(mut frames: &[u8]) -> u64 {
+    let mut last = 0;
+    while let Some((head, bytes)) = Head::decode(frames) {
+        (last, frames) = (head.stretch.to.index, frames.get(bytes as usize..).unwrap_or_default());
+    }
+    last
 }
 
 fn post_tick(node: &Observer, at_least: u64, nonce: u64) {
@@ -168,8 +194,10 @@ async fn mark(
     Ok(encoded(&counter))
 }
 
-/// Answers at once. Without news, or with a gap, it sends a frame of no blocks, which still shows the shard's origin.
+/// Answers at once. Without news, or with a gap, it sends a frame of no blocks, which still shows the shard's origin. If the query is the
+/// number of a block, the lineage since that comes first.
 async fn read(
+    RawQuery(query): RawQuery,
     State(node): State<Arc<Observer>>,
     Path((cluster, shard, above, after, at_least, reader, position)): Path<(
         u64,
@@ -200,5 +228,11 @@ async fn read(
     };
     let status = if frames.is_some() { StatusCode::OK } else { StatusCode::GONE };
     let body = frames.filter(|frames| !frames.is_empty()).or_else(no_blocks);
-    Ok((status, body.ok_or((StatusCode::SERVICE_UNAVAILABLE, "it has yet to start recording\n"))?))
+    let mut body = body.ok_or((StatusCode::SERVICE_UNAVAILABLE, "it has yet to start recording\n"))?;
+    if let Some(since) =
+        query.and_then(|text| text.parse().ok()).filter(|_| shard == node.membership.me.shard)
+    {
+        body = [lineage(&node, since, last_block(&body)).await?, body].concat();
+    }
+    Ok((status, body))
 }

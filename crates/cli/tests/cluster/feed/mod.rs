@@ -5,13 +5,14 @@ mod replaced;
 mod replay;
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::time::Instant;
 
 use serde_json::{Value, json};
-use skein_client::feed::{Cursor, EditOp, Feed, Source};
+use skein_client::feed::{Cursor, EditOp, Feed, FeedError, Source};
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Authority, ClusterStatus, Credentials, Fault, LocalCluster, Spec};
 use skein_data::Rights;
@@ -303,6 +304,37 @@ fn no_cursor_from_an_undone_history_can_be_resumed() {
         fails_saying(&mut from(&cluster, &cursor), "rolled back");
     }
     assert_eq!(Lines::resume(&cluster, &before).transaction(), json!([set("seat", "bob")]));
+}
+
+/// The shard's clock is ahead of the wall clock, as after that was set back. Both histories then count through the same timestamps.
+#[test]
+fn a_rollback_is_noticed_although_the_timestamps_repeat() {
+    let cluster = Cluster::start(1);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (http, id) = (cluster.node("s0a").http.to_string(), cluster.local.config().cluster.0);
+    let mut node = TcpStream::connect(&http).unwrap();
+    let ahead_us = 1_000 * (skein_check::unix_ms() + 3_600_000);
+    write!(node, "POST /changes/{id}/0/tick/{ahead_us} HTTP/1.0\r\nContent-Length: 0\r\n\r\n").unwrap();
+    assert!(BufReader::new(node).lines().next().unwrap().unwrap().contains("200"));
+    let source = runtime.block_on(Source::at([&http], None)).unwrap();
+    let write_and_mark = |writes| {
+        (0..writes).for_each(|_| assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok()));
+        runtime.block_on(source.now()).unwrap()
+    };
+    write_and_mark(1);
+    // The new log is longer than it was at the first cursor, and shorter than at the second.
+    let undone = cluster.roll_back_after(|| [5, 300].map(write_and_mark));
+    write_and_mark(50);
+    for cursor in undone {
+        let mut reader = source.read(cursor.to_string().parse().unwrap());
+        eventually("an error", || match runtime.block_on(reader.next()) {
+            Ok(batch) => {
+                assert_eq!(batch.cursor, cursor);
+                false
+            }
+            Err(error) => error == FeedError::NewOrigin,
+        });
+    }
 }
 
 #[test]

@@ -185,3 +185,15 @@ fn a_group_with_more_consumers_than_a_reply_can_list_is_compared_exactly() {
     fails_saying(&mut import(&copy.cluster, source.export()), "another value");
     assert!(values(&copy.export()) == before);
 }
+
+#[test]
+fn an_export_that_lacks_its_last_line_writes_nothing() {
+    let store = Store::start();
+    store.run("MSET a 1 b 2 c 3", &[]);
+    let file = store.export();
+    fs::write(&file, String::from_iter(fs::read_to_string(&file).unwrap().split_inclusive('\n').take(2)))
+        .unwrap();
+    store.run("DEL a b c", &[]);
+    fails_saying(&mut import(&store.cluster, &file), "incomplete");
+    assert_eq!(store.run("EXISTS a b c", &[]), Reply::Integer(0));
+}
