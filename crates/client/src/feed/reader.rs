@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::{Method, StatusCode};
-use skein_changes::{Commit, Cursor, ENOUGH_BYTES, Frame, Merge, Stretch, Want};
+use skein_changes::{Commit, Cursor, ENOUGH_BYTES, Frame, Lineage, Merge, Reach, Stretch, Want};
 use skein_data::ShardId;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -38,6 +38,8 @@ pub struct Batch {
     pub cursor: Cursor,
     /// How far the slowest shard had got, by its leader's wall clock. It is 0 until all have answered.
     pub unix_ms: u64,
+    /// How far each shard's time was then ahead of Unix time.
+    pub offsets_ms: BTreeMap<ShardId, i64>,
     /// Some shard may have forgotten the tokens that were sent before this.
     pub token_floor_ms: u64,
 }
@@ -50,8 +52,9 @@ pub struct Reader {
     merge: Merge,
     /// Each shard's poller, unless it is at work.
     pollers: BTreeMap<ShardId, Option<Poller>>,
-    polls: JoinSet<(Poller, Vec<Frame>, Result<(), FeedError>)>,
+    polls: JoinSet<(Poller, Answer, Result<(), FeedError>)>,
     delays: BTreeMap<ShardId, String>,
+    offsets_ms: BTreeMap<ShardId, i64>,
     /// It comes after the transactions that are complete without it.
     failure: Option<FeedError>,
 }
@@ -70,8 +73,8 @@ impl Reader {
     pub(super) fn new(nodes: Arc<Nodes>, name: Arc<str>, cursor: Cursor) -> Self {
         let failure = (cursor.cluster() != nodes.directory().cluster).then_some(FeedError::OtherCluster);
         let shared = Arc::new(Shared { nodes, name, position: 0.into(), latest: 0.into() });
-        let (pollers, polls, delays) = Default::default();
-        Self { shared, merge: Merge::new(cursor), pollers, polls, delays, failure }
+        let (pollers, polls, delays, offsets_ms) = Default::default();
+        Self { shared, merge: Merge::new(cursor), pollers, polls, delays, offsets_ms, failure }
     }
 
     /// The next transactions, or none if half a second has passed. Nothing is lost if the call is dropped. An error is final.
@@ -92,6 +95,7 @@ impl Reader {
             commits,
             cursor: self.merge.cursor().clone(),
             unix_ms: stretches.clone().map(|last| last.map_or(0, |it| it.unix_ms)).min().unwrap_or(0),
+            offsets_ms: self.offsets_ms.clone(),
             token_floor_ms: stretches.flatten().map(|last| last.token_floor_ms).max().unwrap_or(0),
         })
     }
@@ -106,10 +110,11 @@ impl Reader {
             let idle =
                 self.pollers.entry(shard).or_insert_with(|| Some(Poller::new(self.shared.clone(), shard)));
             if let Some(mut poller) = idle.take() {
+                let reach = self.merge.reach(shard);
                 self.polls.spawn(async move {
-                    let mut frames = Vec::new();
-                    let result = poller.poll(want, &mut frames).await;
-                    (poller, frames, result)
+                    let mut answer = Answer::default();
+                    let result = poller.poll(want, reach, &mut answer).await;
+                    (poller, answer, result)
                 });
             }
         }
@@ -117,7 +122,7 @@ impl Reader {
 
     fn take_in(
         &mut self,
-        (poller, frames, result): (Poller, Vec<Frame>, Result<(), FeedError>),
+        (poller, Answer { lineage, frames }, result): (Poller, Answer, Result<(), FeedError>),
         commits: &mut Vec<Commit>,
     ) -> Result<(), FeedError> {
         let shard = poller.replicas.shard;
@@ -131,6 +136,10 @@ impl Reader {
             None => self.delays.remove(&shard),
         };
         self.pollers.insert(shard, Some(poller));
+        if let Some(Frame { stretch, .. }) = frames.last() {
+            self.offsets_ms.insert(shard, stretch.now_ms as i64 - stretch.unix_ms as i64);
+        }
+        lineage.into_iter().try_for_each(|lineage| self.merge.follow(shard, lineage))?;
         frames.into_iter().try_for_each(|frame| self.merge.add(shard, frame))?;
         self.shared.latest.store(self.merge.latest(), Relaxed);
         while let Some(commit) = self.merge.pop()? {
@@ -138,6 +147,13 @@ impl Reader {
         }
         if is_wanted { result } else { Ok(()) }
     }
+}
+
+/// What a replica has sent.
+#[derive(Debug, Default)]
+struct Answer {
+    lineage: Option<Lineage>,
+    frames: Vec<Frame>,
 }
 
 /// Fetches one shard's frames.
@@ -167,11 +183,11 @@ impl Poller {
     }
 
     /// Asks one replica once, and turns to another if that is of no use.
-    async fn poll(&mut self, want: Want, frames: &mut Vec<Frame>) -> Result<(), FeedError> {
+    async fn poll(&mut self, want: Want, reach: Reach, answer: &mut Answer) -> Result<(), FeedError> {
         tokio::time::sleep_until(self.due).await;
         self.due = Instant::now() + POLL_EVERY;
         let (address, count) = self.replicas.current();
-        let Err(miss) = self.fetch(want, frames).await else { return Ok(()) };
+        let Err(miss) = self.fetch(want, reach, answer).await else { return Ok(()) };
         let new = || Trouble { since: Instant::now(), reason: String::new(), gaps: BTreeSet::new() };
         let Trouble { since, reason, gaps } = self.trouble.get_or_insert_with(new);
         match miss {
@@ -192,16 +208,34 @@ impl Poller {
         Ok(())
     }
 
+    /// A replica whose log is too short is either behind, or has been rolled back. A new tick shows which, since it goes to the end of the log.
+    async fn await_block(&mut self, committed: u64) -> Result<(), Miss> {
+        let (_, body) = self.replicas.ask(Method::POST, "tick/0", Bytes::new()).await?;
+        match postcard::from_bytes::<Stretch>(&body) {
+            Ok(ticked) if ticked.to.index > committed => Ok(()),
+            Ok(_) => Err(Miss::Fatal(FeedError::NewOrigin)),
+            Err(error) => Err(Miss::Passing(error.to_string())),
+        }
+    }
+
     async fn fetch(
         &mut self,
         want @ Want { above, after }: Want,
-        frames: &mut Vec<Frame>,
+        Reach { checked, committed }: Reach,
+        Answer { lineage, frames }: &mut Answer,
     ) -> Result<(), Miss> {
         let Shared { name, position, latest, .. } = &*self.shared;
-        let request =
-            format!("read/{above}/{after}/{}/{name}/{}", latest.load(Relaxed), position.load(Relaxed));
+        let request = format!(
+            "read/{above}/{after}/{}/{name}/{}?{checked}",
+            latest.load(Relaxed),
+            position.load(Relaxed)
+        );
         let (status, body) = self.replicas.ask(Method::GET, &request, Bytes::new()).await?;
         let mut rest = &body[..];
+        *lineage = Lineage::take(&mut rest);
+        if lineage.take_if(|lineage| lineage.end < committed).is_some() {
+            return self.await_block(committed).await;
+        }
         frames.extend(std::iter::from_fn(|| Frame::take(&mut rest)));
         // A damaged frame is a gap too.
         let last = frames.last().filter(|_| status == StatusCode::OK).ok_or(Miss::Gap)?.stretch;
