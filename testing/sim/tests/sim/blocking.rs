@@ -43,6 +43,18 @@ impl Stage {
         ensure(matches!(self.cluster.world.move_results(), [Ok(_)]), self.cluster.world.move_results())
     }
 
+    /// Moves a key of shard 0 to shard 1, and returns before `s2b` has heard of that.
+    fn move_unseen(&mut self, key: &[u8]) -> TestResult {
+        let order = MoveOrder { first: slot_of(key), last: slot_of(key), to: 1, bytes_per_s: 1 << 30 };
+        let moves = self.cluster.world.move_results().len();
+        self.cluster.world.move_slots(node("s0a")?, order);
+        while self.cluster.world.move_results().len() == moves {
+            self.run(1)?;
+        }
+        let known = self.cluster.world.slot_map(node("s2b")?);
+        ensure([key, b"f"].map(|key| known.shard_of(key)) == [0, 0], known)
+    }
+
     fn deafen_shard(&mut self, shard: u16, for_us: u64) {
         self.cluster.world.nodes().filter(|it| it.shard != shard).for_each(|from| {
             (0..3).for_each(|replica| self.cluster.world.cut(from, NodeId { shard, replica }, for_us));
@@ -121,6 +133,77 @@ fn a_client_that_leaves_between_its_look_and_its_pop_takes_nothing() -> TestResu
     stage.run(500)?;
     let reader = stage.send("s1c", "LLEN b")?;
     stage.expect(reader, &[":1"])
+}
+
+#[test]
+fn a_client_that_leaves_during_a_fault_takes_nothing_that_comes_later() -> TestResult {
+    for (wait, give, take) in [
+        ("BLPOP b 0", "RPUSH b job", "LPOP b"),
+        ("BLPOP a b 0", "RPUSH b job", "LPOP b"),
+        ("BZPOPMIN b 0", "ZADD b 1 job", "ZPOPMIN b"),
+        ("BLMOVE b f LEFT LEFT 0", "RPUSH b job", "LPOP b"),
+        (
+            "XREADGROUP GROUP g gone BLOCK 0 NOACK STREAMS {b}s >",
+            "XADD {b}s 1 job 1",
+            "XREADGROUP GROUP g next STREAMS {b}s >",
+        ),
+    ] {
+        let mut stage = Stage::new()?;
+        let gone = stage.send("s2b", "XGROUP CREATE {b}s g $ MKSTREAM")?;
+        stage.cluster.world.hold(node("s2b")?, node("s0a")?, 50_000);
+        stage.sessions.send(gone, &format!("{wait}\r\n"));
+        stage.run(10)?;
+        stage.sessions.leave(gone, Leaving::Closes);
+        stage.run(10)?;
+        stage.send("s0a", give)?;
+        stage.run(500)?;
+        let next = stage.send("s0a", take)?;
+        let replies = stage.sessions.replies(next);
+        ensure(matches!(replies, [reply] if reply.text.contains("job")), (wait, replies))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_waiter_passes_over_a_key_that_has_become_another_type() -> TestResult {
+    for (wait, give, reply) in [
+        ("BLPOP a c b 0", "RPUSH b x", "*2 $1 b $1 x"),
+        ("BZPOPMIN a b c 0", "ZADD b 1 x", "*3 $1 b $1 x $1 1"),
+        ("XREAD BLOCK 0 STREAMS a b c $ $ $", "XADD b 5 f v", "*1 *2 $1 b *1 *2 $3 5-0 *2 $1 f $1 v"),
+    ] {
+        let mut stage = Stage::new()?;
+        let worker = stage.send("s2b", wait)?;
+        stage.send("s1c", "MSET a 1 c 1")?;
+        stage.send("s1c", give)?;
+        stage.expect(worker, &[reply])?;
+        let late = stage.send("s2b", wait)?;
+        stage.expect(late, &["-WRONGTYPE Operation against a key holding the wrong kind of value"])?;
+    }
+    Ok(())
+}
+
+fn push_reaches_the_waiter_behind_a_failed_shard(links_close: bool) -> TestResult {
+    let (mut stage, failing) = (Stage::new()?, ["s2a", "s2b", "s2c"]);
+    failing.iter().try_for_each(|name| stage.send(name, "BLPOP b 0").map(drop))?;
+    let alive = stage.send("s1b", "BLPOP b 0")?;
+    for name in failing {
+        stage.cluster.world.crash(node(name)?, 0);
+        if links_close {
+            stage.cluster.world.hint_lost(node("s0a")?, node(name)?, 1_000);
+        }
+    }
+    stage.push_reaches(alive, 0)
+}
+
+#[test]
+fn the_waiters_of_a_killed_shard_hold_up_nobody() -> TestResult {
+    push_reaches_the_waiter_behind_a_failed_shard(true)
+}
+
+#[test]
+#[should_panic(expected = "the job is late")]
+fn the_waiters_of_a_silent_shard_hold_up_nobody() {
+    push_reaches_the_waiter_behind_a_failed_shard(false).expect("the job is late");
 }
 
 #[test]
@@ -213,6 +296,28 @@ fn a_move_that_separates_the_pttls_of_a_pipeline_changes_no_answer() -> TestResu
         stage.sessions.send(client, &pipeline);
         stage.run(500)?;
         stage.expect(client, &Vec::from_iter(texts.iter().chain(&texts).map(String::as_str)))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_script_that_fails_changes_nothing_however_often_it_is_rerouted() -> TestResult {
+    let pays = "redis.call('ADD', 'b', -1) redis.call('ADD', 'f', 1)";
+    let checks = "redis.call('REQUIRE', 'a', 'GE', -1) redis.call('REQUIRE', 'b', 'GE', -1)";
+    for (calls, after_ms) in (0..8).map(|after_ms| (pays, after_ms)).chain([(checks, 0)]) {
+        let mut stage = Stage::new()?;
+        let client = stage.send("s2b", "DEL a b c")?;
+        stage.move_unseen(b"b")?;
+        stage.sessions.send(client, &format!("EVAL \"{calls} error('no')\" 0\r\n"));
+        stage.run(after_ms)?;
+        stage.cluster.world.hold(node("s2b")?, node("s0a")?, 100_000);
+        let order = MoveOrder { first: slot_of(b"f"), last: slot_of(b"f"), to: 1, bytes_per_s: 1 << 30 };
+        stage.cluster.world.move_slots(node("s0a")?, order);
+        stage.run(500)?;
+        let reader = stage.send("s1c", "EXISTS b f")?;
+        stage.expect(reader, &[":0"])?;
+        let replies = stage.sessions.replies(client);
+        ensure(matches!(replies, [_, reply] if reply.text.starts_with("-ERR")), replies)?;
     }
     Ok(())
 }
