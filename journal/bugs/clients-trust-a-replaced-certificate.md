@@ -12,13 +12,15 @@ Revocations went only to nodes. Credentials held nothing but the authority's cer
 
 ## Fix
 
-Whenever a server leaves the folder's config, for whatever reason, or a key is issued anew, the folder's credentials get the revocation. The client checks it before it sends a password.
+When a server's successor has taken over, its shard is removed, or its key is issued anew, the folder's credentials get the revocation. The client checks it before it sends a password.
 The list follows the certificate inside the field `ca`, since earlier releases refuse a file with another field, and readers of PEM pass over other text.
 
 For other clients the folder has `crl.pem`. A CRL lists serial numbers, so it lacks a certificate whose file was no longer in the folder. OpenSSL accepts it only from an authority that may sign CRLs, which an older one may after `skein issue-cert --all`.
 
 A model testing the first fix found two gaps. While the authority changed, `crl.pem` and `browser-ca.pem` lost the old authority too early; they now keep it for as long as `ca.pem` does. And spares' keys were never revoked; `--all` followed by
 `--retire-old` now does that. Replacing a server that began as a spare still leaves its spare's key valid until then.
+
+The first fix also revoked a server as soon as the folder named its successor. Another model showed that `unsafe-recover` then refused it, when it came back with its shard's last copy.
 
 Replaced servers are kept out of the nodes' `revoked.txt`. A learner still needs its predecessor after the folder has promoted it, and an old server must be able to hear that it has been replaced.
 

@@ -31,7 +31,7 @@ pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Shards, Stuck, Turn, resp};
 pub use replacement::{
     Start, add_successor, add_successor_if, cancel_learner, keys_of_successor, made_at, promote_learner,
-    record_successors, successors_of,
+    record_successors, retire_predecessors, successors_of,
 };
 pub use restart::{Restarted, RollingRestart};
 pub use skein_config::{Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone};

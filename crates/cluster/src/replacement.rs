@@ -113,10 +113,27 @@ pub fn made_at(server: &NodeConfig) -> SystemTime {
 
 /// Gives the cluster.toml in `dir` the shards and successors that `live` has.
 pub fn record_successors(dir: &Path, live: &Config) -> Result<(), Error> {
-    edit(dir, |config| {
+    let changed = edit(dir, |config| {
+        let known = Vec::from_iter(config.nodes().map(|(place, node)| node.identity(place)));
         config.learn_from(live);
-        Ok(config.validate()?)
-    })
+        config.validate()?;
+        let is_new = |(place, node): &(NodeId, &NodeConfig)| !known.contains(&node.identity(*place));
+        Ok(Vec::from_iter(config.nodes().filter(is_new).map(|(place, _)| place)))
+    })?;
+    retire_predecessors(dir, &changed)
+}
+
+/// Has clients refuse the earlier servers of these places, whose successors in the cluster.toml in `dir` have taken over.
+pub fn retire_predecessors(dir: &Path, places: &[NodeId]) -> Result<(), Error> {
+    let (_lock, authority) = (skein_trust::lock_folder(dir)?, Authority::at(dir));
+    if places.is_empty() || !authority.keys_dir().exists() {
+        return Ok(());
+    }
+    let config = Config::load(dir.join(folder::CONFIG_FILE))?;
+    authority.retire_predecessors(&Vec::from_iter(
+        places.iter().map(|&place| config.node(place).identity(place)),
+    ))?;
+    folder::publish_trust(&authority, &config)
 }
 
 /// The keys for a successor at `place`, if the cluster in `dir` is locked. A repeated call gives the same.

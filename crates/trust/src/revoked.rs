@@ -70,6 +70,13 @@ impl Revoked {
         self.add(identity, i64::MAX);
     }
 
+    /// Revokes the servers that have held the place of `identity` before it. That line has the place and a generation.
+    pub fn add_predecessors(&mut self, identity: PeerIdentity) {
+        let name = identity.name();
+        let (generation, place) = split_name(&name).expect("it is an identity's");
+        self.add_named(place.to_owned(), generation);
+    }
+
     pub fn add_spares(&mut self, end_s: i64) {
         self.add_named(ALL_SPARES.to_owned(), end_s);
     }
@@ -97,7 +104,16 @@ impl Revoked {
         }
         let names = certificate.subject_alternative_name().ok().flatten();
         names.iter().flat_map(|names| &names.value.general_names).any(|name| {
-            matches!(name, GeneralName::DNSName(name) if self.0.get(*name).is_some_and(|&least_s| end_s < least_s))
+            let GeneralName::DNSName(name) = name else { return false };
+            let is_below =
+                |(number, name): (i64, &str)| self.0.get(name).is_some_and(|&least| number < least);
+            is_below((end_s, name)) || split_name(name).is_some_and(is_below)
         })
     }
+}
+
+/// The generation and the place in an identity's name.
+fn split_name(name: &str) -> Option<(i64, &str)> {
+    let (generation, place) = name.strip_prefix("generation-")?.split_once('.')?;
+    Some((generation.parse::<u64>().ok()?.try_into().unwrap_or(i64::MAX), place))
 }

@@ -26,6 +26,13 @@ const CLIENT: Subcommands = Subcommands {
 
 fn log_in(client: &mut Client, node: &dyn NodeInfo, user: &[u8], password: &[u8]) -> Result<(), Error> {
     client.credential = client.login.attempt(node, user, password)?.map(Box::new);
+    // A user who has moved to a new password keeps their subscriptions.
+    if let Some((new, all)) = client.credential.as_deref().zip(client.subscriptions.as_mut()) {
+        all.credentials
+            .iter_mut()
+            .filter(|old| old.user == new.user)
+            .for_each(|old| old.take_password_of(new));
+    }
     Ok(())
 }
 

@@ -40,6 +40,8 @@ pub struct Memory {
     pub subscribers: Subscribers,
     /// The user with this role has been removed.
     pub removed: Option<Rights>,
+    /// Every user's, unless it is `secret`.
+    pub password: Option<&'static [u8]>,
 }
 
 impl Memory {
@@ -177,7 +179,8 @@ impl NodeInfo for Memory {
     /// There is a user for each role, named after it.
     fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
         let mut roles = Rights::ALL.into_iter().filter(|&rights| self.removed != Some(rights));
-        roles.find(|rights| rights.name().as_bytes() == user && password == b"secret")
+        roles
+            .find(|rights| rights.name().as_bytes() == user && password == self.password.unwrap_or(b"secret"))
     }
 
     fn scripts(&self) -> &ScriptCache {

@@ -167,3 +167,12 @@ fn loading_scripts_does_not_split_a_pipelines_transaction() {
     ask(memory, session, &["SCRIPT LOAD \"return 1\" ; INCR a"; 20].join(" ; "));
     assert_eq!(memory.transactions, 1);
 }
+
+#[test]
+fn subscriptions_move_to_their_users_new_password() {
+    let (memory, session) = (&mut Memory::default(), &mut Session::locked(1));
+    ask(memory, session, "HELLO 3 AUTH admin secret ; SUBSCRIBE c");
+    memory.password = Some(b"new");
+    ask(memory, session, "AUTH admin new");
+    assert!(!session.has_stale_login(memory));
+}

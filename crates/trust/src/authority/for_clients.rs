@@ -26,7 +26,7 @@ const CRL: &str = "crl.pem";
 const BROWSER_CA: &str = "browser-ca.pem";
 
 impl Authority {
-    /// Notes that the servers that are `gone` have left the cluster, and that those `present` have not. [`publish`](Self::publish) tells clients.
+    /// Notes that the servers that are `gone` have left the config, and that those `present` have not. [`publish`](Self::publish) tells clients.
     pub fn retire(
         &self,
         gone: &[(&str, PeerIdentity)],
@@ -36,9 +36,20 @@ impl Authority {
         let mut retired = Revoked::load(&path)?;
         for &(id, identity) in gone {
             self.keep_certificate(&self.node_path(id))?;
-            retired.add_all(identity);
+            // Until its successor has taken over, a server may come back, even with a shard's last copy.
+            if !present.iter().any(|(_, it)| (it.shard, it.replica) == (identity.shard, identity.replica)) {
+                retired.add_all(identity);
+            }
         }
         present.iter().for_each(|&(_, identity)| retired.remove(identity));
+        retired.save(&path)
+    }
+
+    /// Notes that these successors have taken their places.
+    pub fn retire_predecessors(&self, successors: &[PeerIdentity]) -> Result<(), Error> {
+        let (_lock, path) = (files::lock(&self.keys_dir())?, self.dir.join(RETIRED));
+        let mut retired = Revoked::load(&path)?;
+        successors.iter().for_each(|&successor| retired.add_predecessors(successor));
         retired.save(&path)
     }
 

@@ -190,6 +190,7 @@ fn begin_here(args: &Args, place: NodeId, start: Start, approve: Approve) -> any
     }
     let cluster = cluster.start_successor(&args.node, args.port, args.zone.clone(), start, approve)?;
     if start == Start::InPlace {
+        skein_cluster::retire_predecessors(&args.dir, &[place])?;
         let NodeConfig { id, client, .. } = cluster.config().node(place);
         say!(
             "{id} has started at {client}, in {}'s place. `skein status` shows when it has caught up.",
@@ -235,7 +236,10 @@ fn begin(
             "It copies from {old}, which keeps serving. To wait for that and promote it:\n  skein replace --dir {dir} {old}"
         ),
         Start::InPlace => {
-            say!("It then tells the other nodes, which need no restart, and {old} can never rejoin.")
+            say!("It then tells the other nodes, which need no restart, and {old} can never rejoin.");
+            say!(
+                "To wait for that, and revoke any certificate of {old} for clients:\n  skein replace --dir {dir} {old}"
+            )
         }
     }
     Ok(())
@@ -308,6 +312,7 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
 /// Sees a successor that the folder has promoted into its place.
 fn take_over(args: &Args, place: NodeId, turn: &Turn) -> anyhow::Result<()> {
     progress::take_over(&RemoteCluster::load(&args.dir)?, place, turn)?;
+    skein_cluster::retire_predecessors(&args.dir, &[place])?;
     if !LocalCluster::is_in(&args.dir) {
         // Other shards may have changed since the folder was checked.
         let cluster = RemoteCluster::load(&args.dir)?;

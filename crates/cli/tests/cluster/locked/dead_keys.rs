@@ -64,6 +64,8 @@ fn clients_refuse_the_keys_that_have_been_replaced() {
     let config = RemoteCluster::load(&folder.path("prod")).unwrap().config;
     let nodes = ["s0a", "s0b", "s0c"].map(|id| (id, &*config.find(id).unwrap().1.client.host));
     let successor = folder.replace("s0a", "db4.example");
+    assert!(folder.is_trusted_by("admin", "old", nodes[0]), "it may yet come back with the last copy");
+    skein_cluster::retire_predecessors(&folder.path("prod"), &[config.find("s0a").unwrap().0]).unwrap();
     assert_eq!(nodes.map(|node| folder.is_trusted_by("app", "old", node)), [false, true, true]);
     succeeds(&mut skein(&folder.path("prod"), "issue-cert s0b"));
     succeeds(&mut skein(&folder.path("prod"), "user ann --role monitor"));
