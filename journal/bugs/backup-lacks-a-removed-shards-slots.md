@@ -19,3 +19,9 @@ The tests are `slots_for_which_the_status_shows_no_owner_are_copied_too`, `a_bac
 An incremental backup now reads its whole chain from the place. Checks decode every row, and need room for the changes in `$TMPDIR`. `--rate` counts a check's bytes before compression. None of this was measured.
 
 The first version made a restarted `--follow` save nothing until its check had ended, which a model testing the fix showed. It now saves meanwhile: see `a_following_backup_that_is_restarted_saves_while_it_checks_the_earlier_ones`.
+
+## Related suspicions
+
+- **A mark may loop during an interrupted `remove-shard`.** Not reproduced. With that command killed once shard 0 was leaving, two backups succeeded.
+- **Pruning fails on a full disk.** Its notes now have no bytes, and it succeeded on a full tmpfs. A file system that needs a block for a new folder may still refuse.
+- **A shard whose disks are full cannot be backed up.** Not tried. By the code it logs no ticks, which would use up the room kept for deletions, and the backup ends with an error.

@@ -58,7 +58,7 @@ pub(crate) fn reading(timestamp: Timestamp, unix_ms: u64, offsets_ms: &BTreeMap<
 }
 
 /// No block of a log has delivered a [`reading`].
-pub(crate) fn is_reading(parts: &Parts) -> bool {
+pub(crate) fn is_reading(parts: &[(ShardId, Change)]) -> bool {
     parts[0].1.index == 0
 }
 

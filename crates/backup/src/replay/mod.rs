@@ -28,9 +28,13 @@ const SEGMENTS_AHEAD: usize = 8;
 /// How many pieces are checked at once.
 const CHECKERS: usize = 8;
 
-/// When a transaction reached the first of its shards.
+/// A change's time can be this much before its leader's wall clock, since the leader ignores smaller shifts between its two clocks.
+const TIME_ERROR_MS: u64 = 2;
+
+/// When a transaction reached the first of its shards, at the latest.
 pub(crate) fn time_of(parts: &[(ShardId, Change)]) -> u64 {
-    parts.iter().map(|(_, change)| change.unix_ms).min().unwrap_or(0)
+    let error_ms = if is_reading(parts) { 0 } else { TIME_ERROR_MS };
+    parts.iter().map(|(_, change)| change.unix_ms + error_ms).min().unwrap_or(0)
 }
 
 /// Where a replay ends.

@@ -137,7 +137,7 @@ impl Cluster {
     fn ask_any(&self, command: &str) {
         eventually("an answer", || {
             let node = Connection::open(&self.node(fastrand::choice(self.ids()).unwrap()).client, TIMEOUT);
-            node.and_then(|mut node| node.call(command)).is_ok_and(|reply| !reply.is_error(""))
+            node.and_then(|mut node| node.call(command)).is_ok_and(|reply| !matches!(reply, Reply::Error(_)))
         });
     }
 }

@@ -1,13 +1,14 @@
-//! Whatever a cluster may hold comes back from a backup.
+//! Whatever a cluster may hold comes back from a backup, and from an export.
 
 use fastrand::Rng;
+use skein_cluster::resp::Reply;
 use skein_data::limits::{
     ELEMENT_OVERHEAD_BYTES, MAX_KEY_BYTES, MAX_OUTPUT_BYTES, MAX_STEPS, MAX_STREAM_ENTRY_BYTES,
     MAX_VALUE_BYTES,
 };
 
-use super::Place;
-use crate::harness::{Cluster, dated, succeeds};
+use super::{Place, exported};
+use crate::harness::{Cluster, dated, skein, succeeds};
 
 /// Writes data at the limits, and notes how to read it.
 struct Writer<'a> {
@@ -24,7 +25,7 @@ impl Writer<'_> {
 
     fn send(&self, commands: &[String]) {
         let reply = self.cluster.ask("s0a", commands);
-        assert!(!reply.is_error(""), "{:.20} got {reply:?}", commands[commands.len() / 2]);
+        assert!(!matches!(reply, Reply::Error(_)), "{:.20} got {reply:?}", commands[commands.len() / 2]);
     }
 
     /// `$k` stands for one of the longest keys, `$n` for such a name, and each `$v` for another of the longest values.
@@ -63,12 +64,12 @@ impl Writer<'_> {
         self.key(&["ZADD $k inf $v -inf a 5e-324 b"], "ZRANGE $k 0 -1 WITHSCORES");
         self.key(&["RPUSH $k a $v b"], "LRANGE $k 0 -1");
         self.key(&[&format!("SET $k {}", i64::MAX), &format!("INCRBY $k {}", i64::MIN)], "GET $k");
-        let rest = self.word(MAX_STREAM_ENTRY_BYTES - MAX_VALUE_BYTES - 2 * ELEMENT_OVERHEAD_BYTES);
+        // The id counts as an element too.
+        let rest = self.word(MAX_STREAM_ENTRY_BYTES - MAX_VALUE_BYTES - 3 * ELEMENT_OVERHEAD_BYTES);
         let entry = format!("XADD $k {0}-{0} $v {rest}", u64::MAX);
-        self.key(
-            &[&entry, "XGROUP CREATE $k $n 0", "XREADGROUP GROUP $n $n STREAMS $k >"],
-            "XINFO STREAM $k FULL",
-        );
+        let stream = self
+            .key(&[&entry, "XGROUP CREATE $k $n 0", "XREADGROUP GROUP $n $n STREAMS $k >"], "XRANGE $k - +");
+        self.probes.push(vec![format!("XINFO GROUPS {stream}")]);
         // A block that ran again would show another count.
         let string = self.key(&["SET $k $v"], "GET $k");
         let reads = vec![format!("GET {string}"); MAX_OUTPUT_BYTES / MAX_VALUE_BYTES];
@@ -90,7 +91,17 @@ fn data_at_every_limit_comes_back_from_a_base_and_from_changes() {
     }
     succeeds(&mut place.command("verify-backup --from"));
     let restored = place.restore(shards, "");
+    let (imported, file) = (Cluster::start(1), cluster.scratch.path().join("keys.json"));
+    std::fs::write(&file, exported(&cluster, "")).unwrap();
+    succeeds(skein(imported.local.dir(), "import").arg(file));
     for probe in &writer.probes {
-        assert!(restored.ask("s0a", probe) == cluster.ask("s0a", probe), "{:.20}", probe[probe.len() / 2]);
+        let (reply, command) = (cluster.ask("s0a", probe), &probe[probe.len() / 2]);
+        assert!(!matches!(reply, Reply::Error(_)), "{command:.20} got {reply:?}");
+        assert!(restored.ask("s0a", probe) == reply, "{command:.20} differs after the restore");
+        // An export has no tokens.
+        assert!(
+            probe.len() > 1 || imported.ask("s0a", probe) == reply,
+            "{command:.20} differs after the import"
+        );
     }
 }

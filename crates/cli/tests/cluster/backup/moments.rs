@@ -33,7 +33,7 @@ fn write_every_type(cluster: &Cluster, from: u32) {
     let group =
         [format!("XGROUP CREATE stream g{from} 0"), format!("XREADGROUP GROUP g{from} ada STREAMS stream >")];
     for write in writes.into_iter().chain(entries).chain(group).chain(large) {
-        assert!(!cluster.ask("s0a", &[write]).is_error(""));
+        assert!(!matches!(cluster.ask("s0a", &[write]), Reply::Error(_)));
     }
 }
 
@@ -217,7 +217,7 @@ fn a_backup_after_all_folders_were_rolled_back_has_nothing_that_was_undone() {
     assert_eq!(cluster.ask("s0a", &["SET wallet 100"]), ok());
     succeeds(&mut place.backup(&cluster, ""));
     cluster.roll_back_after(|| {
-        assert!(!cluster.ask("s0a", &["ADD wallet -30"]).is_error(""));
+        assert!(!matches!(cluster.ask("s0a", &["ADD wallet -30"]), Reply::Error(_)));
         succeeds(&mut place.backup(&cluster, ""));
     });
     cluster.ask("s0a", &["ADD wallet -1"]);
@@ -305,7 +305,7 @@ fn a_backup_and_an_export_beside_a_paused_follower_are_dated_by_their_cut() {
     let mut answered_ms = Vec::new();
     let mut write = || {
         let lease = format!("SET lease ann PX {LEASE_MS}");
-        assert!(!cluster.ask("s0a", &["MULTI", "INCR count", &lease, "EXEC"]).is_error(""));
+        assert!(!matches!(cluster.ask("s0a", &["MULTI", "INCR count", &lease, "EXEC"]), Reply::Error(_)));
         answered_ms.push(unix_ms());
     };
     (0..2).for_each(|_| write());

@@ -20,7 +20,7 @@ fn a_cluster_serves_nothing_until_a_restore_has_finished_whatever_is_killed() {
     succeeds(&mut other.backup(&source, ""));
     succeeds(&mut of_target.backup(&target, ""));
     for command in ["SET probe 1", "DEL probe"] {
-        assert!(!target.ask("s0a", &[command]).is_error(""));
+        assert!(!matches!(target.ask("s0a", &[command]), Reply::Error(_)));
     }
 
     let slow = Running(place.restore_into(target.local.dir(), "--rate 1MB").spawn().unwrap());
@@ -154,7 +154,7 @@ fn a_client_that_waits_for_a_restores_new_cluster_never_sees_it_empty() {
         replies.extend(Connection::open(&address, TIMEOUT).and_then(|mut client| client.call("GET seat")));
     }
     let mut restored = Cluster::adopt(LocalCluster::open(dir).unwrap(), ports, scratch);
-    replies.retain(|reply| *reply != text("ada") && !reply.is_error(""));
+    replies.retain(|reply| *reply != text("ada") && !reply.is_error("REFUSED"));
     assert_eq!((replies, restored.local.config().awaits_restore), (vec![], false));
 
     restored.resize("add-shard");
