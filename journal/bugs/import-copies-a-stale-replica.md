@@ -12,16 +12,16 @@ Every error of `SYNC` was taken to mean that it is forbidden, and nothing asked 
 
 ## Fix
 
-A replica is read only after its replication offset has advanced, which the pings of its master do. That covers `--scan`, a master that has fallen silent, and a replica of a replica that has lost its own master.
+The import follows the replica's links to the top master, asks for its replication id and offset, and waits until the replica has both. It refuses if a link is down or a master cannot be asked. That covers `--scan` too.
 
 ## Test
 
-`a_replica_is_copied_only_while_it_hears_from_its_master` in the cluster tests.
+`a_replica_is_copied_only_once_it_has_all_that_its_master_has` and `a_replica_that_is_working_off_a_backlog_is_not_copied` in the cluster tests.
 
 ## Cost
 
-An import from an idle replica waits for a ping, up to 10 s by Redis's default. A replica that is still working through a backlog passes.
+The master must be reachable, with the replica's login.
 
 ## Attempts that failed
 
-None was built. `master_link_status` alone would pass the last two cases.
+The first fix only waited until the replica's offset advanced. A model testing it imported 299 of 1,501 keys from a replica behind a slow link.

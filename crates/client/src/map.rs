@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 
 use crate::by_shard::ByShard;
 use crate::contacts::Contacts;
+use crate::search::{Found, Goal, search};
 use crate::{Command, Connection, Credentials, Error, Reply};
 
 /// How long one seed gets to give the map before the next is tried.
@@ -168,7 +169,7 @@ impl ClusterMap {
 
     /// Asks other nodes, ever less often, whether `shard` has left or has other servers than those `tried`. It never returns, and sends
     /// the nodes to try next to `tip`.
-    pub(crate) async fn ask_around(
+    async fn ask_around(
         self,
         shard: ShardId,
         tried: Arc<[String]>,
@@ -207,6 +208,24 @@ impl ClusterMap {
         for (slots, owner) in list.split(',').filter_map(parse) {
             slots.iter().for_each(|slot: &AtomicU16| slot.store(owner, Release));
         }
+    }
+}
+
+/// Searches among the nodes that others name, once they say that the shard has left, or has a server that has not been `tried`.
+pub(crate) async fn search_elsewhere(map: ClusterMap, shard: ShardId, tried: Arc<[String]>) -> Found {
+    let ((tip, mut tips), credentials) = (mpsc::channel(1), map.credentials().cloned());
+    let asking = map.ask_around(shard, tried.clone(), tip.clone());
+    let searching = async {
+        loop {
+            let named = tips.recv().await.expect("it has a sender itself");
+            if named.iter().any(|node| !tried.contains(node)) {
+                return search(named, credentials, Goal::First, (tip, tips)).await;
+            }
+        }
+    };
+    tokio::select! {
+        never = asking => match never {},
+        found = searching => found,
     }
 }
 

@@ -22,7 +22,8 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 use crate::link::Link;
-use crate::search::{Found, Goal, search, search_elsewhere};
+use crate::map::search_elsewhere;
+use crate::search::{Found, Goal, search};
 use crate::witnesses::Witnesses;
 use crate::{ClusterMap, Credentials, Reply};
 

@@ -7,12 +7,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use skein_data::ShardId;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::{ClusterMap, Command, Connection, Credentials, Reply};
+use crate::{Command, Connection, Credentials, Reply};
 
 /// The leader named by the map is asked alone for this long, to spare the followers a connection.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -87,24 +86,6 @@ pub(crate) struct Found {
 
 /// Lists of further nodes that a search should ask.
 type Tips = (mpsc::Sender<Arc<[String]>>, mpsc::Receiver<Arc<[String]>>);
-
-/// Searches among the nodes that others name, once they say that the shard has left, or has a server that has not been `tried`.
-pub(crate) async fn search_elsewhere(map: ClusterMap, shard: ShardId, tried: Arc<[String]>) -> Found {
-    let ((tip, mut tips), credentials) = (mpsc::channel(1), map.credentials().cloned());
-    let asking = map.ask_around(shard, tried.clone(), tip.clone());
-    let searching = async {
-        loop {
-            let named = tips.recv().await.expect("it has a sender itself");
-            if named.iter().any(|node| !tried.contains(node)) {
-                return search(named, credentials, Goal::First, (tip, tips)).await;
-            }
-        }
-    };
-    tokio::select! {
-        never = asking => match never {},
-        found = searching => found,
-    }
-}
 
 /// Asks until `goal` is met. Dropping the future ends the search and closes its connections.
 pub(crate) async fn search(

@@ -200,9 +200,13 @@ fn stream_contents_edits(
 /// `XCLAIM` skips an entry that the stream lacks. So each deleted entry that is still pending gets a stand-in, until the groups are made.
 fn grouped_stream_edits(stream: &StreamContents, groups: &[GroupContents]) -> Vec<EditOp> {
     let StreamContents { counters, entries } = stream;
-    let can_exist = |id| StreamId::MIN < id && id <= counters.last_id;
+    // Without any `XDEL`, entries can only have been trimmed.
+    let first = entries.first().filter(|_| counters.max_deleted_id == StreamId::MIN);
+    let is_present = |id: &StreamId| entries.binary_search_by_key(id, |(id, _)| *id).is_ok();
+    let can_exist =
+        |id| is_present(&id) || StreamId::MIN < id && id <= first.map_or(counters.last_id, |(id, _)| *id);
     let pending = groups.iter().flat_map(|group| &group.consumers).flat_map(|consumer| &consumer.pending);
-    let is_lost = |id: &StreamId| can_exist(*id) && entries.binary_search_by_key(id, |(id, _)| *id).is_err();
+    let is_lost = |id: &StreamId| can_exist(*id) && !is_present(id);
     let lost = BTreeSet::from_iter(pending.map(|entry| entry.id).filter(is_lost));
     let mut padded = stream.clone();
     padded.entries.extend(lost.iter().map(|&id| (id, vec![word("deleted"), word(1)])));

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use skein_client::Command;
 
 use super::connection::{Connector, info_field};
@@ -12,27 +12,55 @@ use crate::progress::Progress;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
-/// Waits until a replica gets anything from its master, which pings every 10 s. Its link's status would not do: that stays up for a minute
-/// after the master has fallen silent, and for good if the master is itself a replica that has lost its own.
-pub(super) fn check(connector: &Connector, node: &Address, progress: &dyn Progress) -> Result<()> {
-    let (mut connection, began, mut first_offset) = (connector.connect(node)?, Instant::now(), None);
-    loop {
-        let info = connection.text(Command::new("INFO").arg("replication"))?;
+/// What a server says of its replication.
+struct Replication {
+    /// Unless it is a master.
+    master: Option<Address>,
+    is_linked: bool,
+    /// The stream of writes that it has, and how many bytes of that.
+    stream: Option<(String, u64)>,
+}
+
+impl Replication {
+    fn of(connector: &Connector, node: &Address) -> Result<Self> {
+        let info = connector.connect(node)?.text(Command::new("INFO"))?;
         let field = |name| info_field(&info, name);
-        let Some((host, port)) = field("master_host").zip(field("master_port")) else { return Ok(()) };
-        ensure!(
-            field("master_link_status") == Some("up") && began.elapsed() < connector.timeout,
-            "it is a replica that gets nothing from its master {host}:{port}, so its data may be old. Import from the master, or if \
-             that is lost for good, first send the replica REPLICAOF NO ONE"
-        );
-        let Some(offset) = field("slave_repl_offset") else { return Ok(()) };
-        let first = first_offset.get_or_insert_with(|| {
-            progress.note(&format!("{node} is a replica. Waiting until it hears from its master."));
-            offset.to_owned()
-        });
-        if first != offset {
-            return Ok(());
-        }
+        let master = field("master_host").zip(field("master_port"));
+        Ok(Self {
+            master: master
+                .map(|(host, port)| port.parse().map(|port| Address::new(host, port)))
+                .transpose()?,
+            is_linked: field("master_link_status") == Some("up"),
+            stream: field("master_replid")
+                .map(str::to_owned)
+                .zip(field("master_repl_offset").and_then(|it| it.parse().ok())),
+        })
+    }
+}
+
+/// Waits until a replica has all that its master has now. It cannot tell that itself: its link counts as up while it is far behind, for a
+/// minute after the master has fallen silent, and for good if the master is a replica that has lost its own.
+pub(super) fn check(connector: &Connector, node: &Address, progress: &dyn Progress) -> Result<()> {
+    let Some(master) = Replication::of(connector, node)?.master else { return Ok(()) };
+    progress.note(&format!("{node} is a replica. Comparing its progress with its master's."));
+    catch_up(connector, node).with_context(|| {
+        format!(
+            "it is a replica of {master}, and its data may be old. Import from the master, or if that is lost for good, first send the \
+             replica REPLICAOF NO ONE"
+        )
+    })
+}
+
+fn catch_up(connector: &Connector, node: &Address) -> Result<()> {
+    let (mut top, began) = (Replication::of(connector, node)?, Instant::now());
+    while let Some(master) = top.master {
+        ensure!(top.is_linked && began.elapsed() < connector.timeout, "the link to {master} is down");
+        top = Replication::of(connector, &master).with_context(|| format!("cannot ask {master}"))?;
+    }
+    let (id, goal) = top.stream.context("the master does not tell its progress")?;
+    while Replication::of(connector, node)?.stream.is_none_or(|(own, offset)| own != id || offset < goal) {
+        ensure!(began.elapsed() < connector.timeout, "it has not caught up within --timeout");
         sleep(LOOK_EVERY);
     }
+    Ok(())
 }

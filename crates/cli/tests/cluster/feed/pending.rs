@@ -5,7 +5,7 @@ use skein_cluster::Spec;
 use skein_cluster::resp::{Connection, Reply};
 
 use super::Lines;
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, text};
 use crate::redis::Redis;
 
 fn start() -> Cluster {
@@ -71,4 +71,12 @@ fn a_skein_gets_them_in_a_stream_of_any_size_and_with_any_id() {
     );
     let copy = start();
     mirror(&commands, copy.connect("s0a"));
+}
+
+#[test]
+fn an_id_that_no_entry_had_leaves_no_deletion_in_the_copy() {
+    let copy = start();
+    mirror("XADD jobs 2-0 a b, XADD jobs 4-0 a b, XGROUP RESTORE jobs g ann 3-0 5 1", copy.connect("s0a"));
+    let Reply::Array(info) = copy.ask("s0a", &["XINFO STREAM jobs"]) else { panic!() };
+    assert!(info.windows(2).any(|pair| pair == [text("max-deleted-entry-id"), text("0-0")]), "{info:?}");
 }

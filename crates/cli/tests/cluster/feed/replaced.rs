@@ -1,5 +1,7 @@
 //! Readers and clients that outlive all the servers that they began with.
 
+use std::net::TcpStream;
+
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use skein_client::Client;
@@ -23,6 +25,9 @@ fn a_feed_a_backup_and_idle_clients_follow_the_replacement_of_every_server() {
 
     for id in cluster.ids() {
         succeeds(&mut skein(dir, &format!("replace {id}")));
+        eventually("the old server to end", || {
+            TcpStream::connect(cluster.node(id).http.to_string()).is_err()
+        });
         let now = LocalCluster::open(dir).unwrap();
         eventually("health", || now.status().is_ok_and(|status| ClusterStatus::is_healthy(&status)));
     }

@@ -1,7 +1,10 @@
 //! Imports from running servers.
 
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use skein_cluster::{Authority, Credentials, Spec};
 
@@ -142,7 +145,7 @@ fn one_locked_skein_is_copied_to_another() {
 }
 
 #[test]
-fn a_replica_is_copied_only_while_it_hears_from_its_master() {
+fn a_replica_is_copied_only_once_it_has_all_that_its_master_has() {
     let Some(master) = Redis::start_with(&["--repl-ping-replica-period", "1"]) else { return };
     let replica_of = |redis: &Redis| {
         Redis::start_with(&["--replicaof", "127.0.0.1", &redis.address.port.to_string()]).unwrap()
@@ -161,10 +164,42 @@ fn a_replica_is_copied_only_while_it_hears_from_its_master() {
     eventually("the link to break", || {
         words(first.connect().call("INFO replication").unwrap())[0].contains("status:down")
     });
-    for (replica, options) in [(&first, &[][..]), (&first, &["--scan"]), (&second, &["--timeout", "5s"])] {
+    for (replica, options) in [(&first, &[][..]), (&first, &["--scan"]), (&second, &[])] {
         fails_saying(import(&cluster, url(&replica.address)).args(options), "REPLICAOF NO ONE");
     }
     assert_has(cluster.connect("s0a"), &Contents::new());
     assert_eq!(first.connect().call("REPLICAOF NO ONE").unwrap(), ok());
     assert!(succeeds(&mut import(&cluster, url(&first.address))).contains("Imported 1 key"));
+}
+
+#[test]
+fn a_replica_that_is_working_off_a_backlog_is_not_copied() {
+    let Some(master) = Redis::start_with(&[]) else { return };
+    let (cluster, proxy) = (Cluster::start(1), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (port, address) = (proxy.local_addr().unwrap().port().to_string(), master.address.to_string());
+    // It carries at most 10 kB a second.
+    let pass = |mut from: TcpStream, mut to: TcpStream| {
+        std::thread::spawn(move || {
+            let mut bytes = [0; 1_000];
+            while from.read(&mut bytes).is_ok_and(|count| count > 0 && to.write_all(&bytes[..count]).is_ok())
+            {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+        })
+    };
+    std::thread::spawn(move || {
+        for near in proxy.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(&address) else { return };
+            pass(near.try_clone().unwrap(), far.try_clone().unwrap());
+            pass(far, near);
+        }
+    });
+    let replica = Redis::start_with(&["--replicaof", "127.0.0.1", &port]).unwrap();
+    eventually("replication", || {
+        master.connect().call("SET wallet 1").unwrap() == ok()
+            && replica.connect().call("GET wallet").unwrap() == text(1)
+    });
+    master.connect().pipeline(&Vec::from_iter((0..5_000).map(|n| format!("SET {n} {n:01000}")))).unwrap();
+    fails_saying(import(&cluster, url(&replica.address)).args(["--timeout", "10s"]), "data may be old");
+    assert_has(cluster.connect("s0a"), &Contents::new());
 }
