@@ -102,7 +102,7 @@ In the first four cases, only the restored node and a dead peer had the last wri
 
 - Nothing outside the group uses an epoch. Transaction ids take the incarnation, which is a new fence, and the note of the time does not depend on the seal.
 - A late `Prepare` of the former process can name a longer log than the next one has. But a peer with a later commit refuses it, and the recovery has copied every earlier one.
-- The folder of seals must be the user's own, and no link or writable by others. Seals have mode 0600. Another user who makes the default folder first only leaves the node without a seal. Folders above a `--seals` folder are not checked.
+- The folder of seals must be the user's own, and no link or writable by others. Seals have mode 0600.
 - Two clusters differ in the seal's name. A copied cluster has the same name, but another data folder, so each erases the other's seal or fails to lock it.
 - A failed sync that leaves a frame only in the page cache: a start syncs and evicts each segment before it reads it.
 - Unsafe recoveries, beyond the existing test.

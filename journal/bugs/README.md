@@ -3,12 +3,18 @@
 One file for each bug: how it showed, its cause, the fix, its test, what the fix cost, and the attempts that failed. They are listed by harm, worst first.
 Each file's status line says whether the bug is fixed, and [the known issues](../../docs/known-issues.md) list those that are open.
 
-## Unexplained
-
-- [Twelve of 250,000 simulated runs with resizing fail a check](rare-resizing-seeds-fail.md)
-
 ## Acknowledged writes were lost or undone
 
+- [An abandoned folder's snapshot replaced a damaged store](abandoned-snapshot-replaces-a-damaged-store.md)
+- [A backup lacks a removed shard's slots, and verifies](backup-lacks-a-removed-shards-slots.md)
+- [A worker that had closed took a job that was pushed afterwards](closed-waiter-takes-a-later-job.md)
+- [An export that was cut between two lines was imported as if it were whole](cut-export-looks-whole.md)
+- [An import copied a Redis replica that had lost its master](import-copies-a-stale-replica.md)
+- [A large saved answer makes a backup unrestorable](large-saved-answer-stops-a-restore.md)
+- [A late upload undoes a finished backup](late-upload-undoes-a-backup.md)
+- [A write without a token landed late under the default settings](late-write-lands-by-default.md)
+- [A feed, a following backup and an idle Rust client lost a cluster whose servers were all replaced](readers-lose-replaced-servers.md)
+- [A restore ends lifetimes that a reboot has lengthened](restore-ends-lifetimes-early-after-a-reboot.md)
 - [A copy from a stop that was cut short got the seal of the next stop](unused-ticket-lets-an-old-copy-resume.md)
 - [A seal that was restored in place with its disk lost a write](seal-written-back-with-its-disk.md)
 - [A script whose first call is too expensive is acknowledged, and writes nothing](costly-first-call-is-acknowledged-unapplied.md)
@@ -60,6 +66,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Files were destroyed
 
+- [A node deleted or overwrote single files that were moved into its folder](moved-in-files-are-deleted.md)
 - [`skein remove-shard` dropped the only whole change log](removed-shard-loses-its-changes.md)
 - [The replica with the last copy of a commit panicked, and then overwrote it](old-disks-panic-and-erase-last-copy.md)
 - [A rebuild deleted the last copy of commits that the shard had lost](rebuild-deletes-last-copy-of-a-commit.md)
@@ -73,6 +80,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A write ran twice, out of order or without its guard
 
+- [A script that raised an error committed after two reroutings](failed-script-commits-after-rerouting.md)
 - [A library ran a pipeline four times because one of its commands was refused](refused-pipeline-runs-four-times.md)
 - [A library resent refused writes after later ones](refused-writes-are-resent-out-of-order.md)
 - [A node hangs up on a write without a token, so the library sends it again](hang-up-makes-clients-charge-twice.md)
@@ -93,6 +101,30 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [A backup or an export is dated after its cut](backup-claims-a-later-moment.md)
+- [A blocked `XREAD` misses an entry that is trimmed at once](blocked-xread-misses-a-trimmed-entry.md)
+- [A blocked `XREAD … $` skipped entries after an outage](blocked-xread-skips-entries.md)
+- [`CLIENT KILL` and `CLIENT UNBLOCK` hit a bystander on another node](client-ids-repeat-across-nodes.md)
+- [A cluster-mode scan can repeat keys](cluster-mode-scan-repeats-keys.md)
+- [Commands used the connection's and the node's state before their turn](commands-use-state-before-their-turn.md)
+- [A committed block said `REFUSED`](committed-block-says-refused.md)
+- [A contended script's `PUBLISH` counted no subscribers](contended-script-counts-no-subscribers.md)
+- [A transaction's cursor misses the rollback of another shard](cursor-misses-another-shards-rollback.md)
+- [Finalizing an upgrade scrambled a saved answer](finalize-scrambles-a-saved-answer.md)
+- [A shard that was forced to start served slots that it had given away](forced-shard-serves-slots-that-it-gave-away.md)
+- [Unused founders with their former config started beside a forced shard](former-config-revives-unused-founders.md)
+- [A group's lag counted trimmed entries](group-lag-counts-trimmed-entries.md)
+- [A stalled backup named a pruned run as the latest](label-names-a-pruned-run.md)
+- [Pruning deletes the base of a stalled backup](pruning-deletes-a-stalled-backups-base.md)
+- [Pruning hollows out an unfinished backup](pruning-hollows-out-an-unfinished-backup.md)
+- [`PUBLISH` and `PUBSUB` count only one node's subscribers](publish-counts-only-one-nodes-subscribers.md)
+- [A move gave the first command of a pipeline the error of another](rerouted-pipeline-gets-anothers-error.md)
+- [The cluster that a restore makes serves as an empty one at first](restored-cluster-serves-empty-at-first.md)
+- [A saved rejection can name a neighbouring command](saved-rejection-names-a-neighbour.md)
+- [`SORT` differed from Redis in ties and long elements](sort-differs-from-redis.md)
+- [A token expired early after a slow commit](token-expires-early-after-a-slow-commit.md)
+- [`restore --until` has a write that was sent a millisecond later](until-has-a-later-write.md)
+- [A waiter got `WRONGTYPE` for a key that had not woken it](waiter-fails-for-another-keys-type.md)
 - [After all folders were rolled back, a backup or a feed mixed the two histories](backup-mixes-two-histories.md)
 - [A script could write a key after a later timestamp, so the feed had the two writes reversed](script-takes-a-key-out-of-order.md)
 - [Unused founders replaced a shard that an operator had forced to start](unused-founders-replace-a-forced-shard.md)
@@ -146,6 +178,11 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Security holes
 
+- [Another local user could leave a node without a seal](another-user-takes-the-folder-of-seals.md)
+- [A browser that followed the manual trusted the cluster's authority for every site](browser-trusts-the-authority-for-every-site.md)
+- [A cancelled learner's key still counted as a node's](cancelled-learners-key-still-works.md)
+- [Clients trusted a replaced certificate for 20 years](clients-trust-a-replaced-certificate.md)
+- [A removed user went on reading and writing](removed-user-keeps-its-connection.md)
 - [A web page could administer an unlocked cluster on its visitor's machine](web-page-administers-local-cluster.md)
 - [A locked cluster started unlocked if its keys were missing](locked-cluster-resumes-unlocked.md)
 - [A user who had been removed could still log in](removed-user-still-logs-in.md)
@@ -156,6 +193,9 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Clients could stop a node or a shard
 
+- [Idle blocked clients used up a leader's memory](blocked-clients-outgrow-the-memory-bound.md)
+- [A damaged `RESTORE` payload with a right checksum might abort a node](damaged-payloads-overflow.md)
+- [Publishing or listing channels stalled a node, and deposed its leader](pub-sub-stalls-a-node.md)
 - [One block with far too many reads keeps a shard without a leader](oversized-block-stalls-every-leader.md)
 - [One block that changes a large page many times deposed its leader](changes-to-a-full-page-depose-the-leader.md)
 - [A shard with many huge open transactions elected leader after leader](inherited-transactions-depose-every-leader.md)
@@ -179,6 +219,13 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A shard stopped, or a replica never healed
 
+- [An added shard whose servers are gone cannot be removed](dead-empty-shard-cannot-be-removed.md)
+- [A healer replaced one place again and again, whatever `--per-hour` said](healer-ignores-its-hourly-limit.md)
+- [A recovering replica asked for its leader without end](recovering-replica-floods-its-leader.md)
+- [`skein replace` accepted a folder that had missed another shard's replacement](replace-accepts-an-outdated-folder.md)
+- [`/safe-to-stop` spared a leader whose followers could not reach each other](safe-to-stop-overlooks-a-broken-link.md)
+- [A node that was stopped while it recovered could panic](stop-during-recovery-panics.md)
+- [A stopping node erased its seal, and its peer never got it](stop-throws-its-seal-away.md)
 - [A successor took the ports of a shard that was being added](successor-takes-an-added-shards-ports.md)
 - [An idle client lost a shard whose servers had all been replaced](idle-client-loses-a-replaced-shard.md)
 - [Promotions from different folders could retire a whole shard](successors-retire-whole-shard.md)
@@ -231,6 +278,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A failed shard held up healthy ones
 
+- [The waiters of a failed shard delay a healthy shard's queue](dead-waiters-delay-a-healthy-queue.md)
 - [A `FLUSHALL` that met a failing shard stopped every shard](flushall-in-doubt-stops-every-shard.md)
 - [An acknowledged write stayed locked on a healthy shard](acknowledged-write-stays-locked-on-a-healthy-shard.md)
 - [A read of expired keys locked them while another shard was down](read-of-expired-keys-blocks-writers.md)
@@ -247,6 +295,19 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [During a slow move, the target refused every write that gave a lifetime](arriving-lifetimes-refuse-the-targets-writes.md)
+- [A block that reads back two lifetimes of 1.5 s is refused for ever](block-cannot-read-back-its-ttls.md)
+- [A crowd of scripts that count subscribers is refused until the upgrade is finalized](counting-scripts-are-refused-before-finalizing.md)
+- [An import never finished a stream with 2,000 consumer groups](import-never-finishes-many-groups.md)
+- [A node that reaches only its own shard stays ready](isolated-node-stays-ready.md)
+- [A collection of over 8 MiB cannot be renamed](large-key-cannot-be-renamed.md)
+- [A move went on after its target had been removed](move-outlives-its-target.md)
+- [Commands about the node split a pipeline, and its later writes are refused](node-commands-split-a-pipeline.md)
+- [A union of 2,500 missing keys failed for a limit in bytes](procedures-count-reads-twice.md)
+- [A crowd of readers of one large value shut out the other keys of its shard](readers-of-a-large-value-shut-out-other-keys.md)
+- [The Rust client's `commit_as` never returned for an invalid block under a committed token](rust-client-hangs-on-a-committed-token.md)
+- [One `SELECT 1` through the Rust client got all its clones' requests rejected](select-locks-the-rust-clients-link.md)
+- [A blocked client slept on after its slot had been away](waiter-sleeps-after-its-slot-returns.md)
 - [A popular event starved its buyers](popular-event-starves-its-buyers.md)
 - [One `SCAN` or `RANDOMKEY` took tens of seconds after many deletions](scan-stalls-after-deletes.md)
 - [In a rolling restart, a node took clients before it could serve them](restarted-node-takes-clients-early.md)
@@ -301,6 +362,12 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
+- [Some releases of Redis and Valkey reject the `DUMP` of a stream with a word of 16,378 bytes](dump-of-a-stream-does-not-suit-every-redis.md)
+- [A second import took a group with 80,000 consumers for another value](import-cannot-compare-many-consumers.md)
+- [Could a `WATCH` miss a flush because a move's target rejected the news of it?](last-flush-rejected-by-a-target.md)
+- [Six old limits of recovery, checked again](limits-of-recovery-staged-again.md)
+- [One stream made a whole export unreadable](one-stream-spoils-an-export.md)
+- [Twelve of 250,000 simulated runs with resizing fail a check](rare-resizing-seeds-fail.md)
 - [A move left a connection busy for good](move-leaves-a-session-busy.md)
 - [A PROXY header that came in pieces failed the TLS handshake](split-proxy-header-fails-before-tls.md)
 - [The status said Healthy while an expired authority locked clients out](expired-authority-goes-unnoticed.md)

@@ -1,6 +1,6 @@
 # A replica that lags behind a restore believes an abandoned folder that its disk is out of date
 
-Status: closed by [`skein restore`](../backups.md#cold-copies), whose new cluster refuses every earlier folder. It remains if copies of all folders are put back by hand.
+Status: open if copies of all folders are put back by hand. [`skein restore`](../backups.md#cold-copies) avoids it, since its new cluster refuses every earlier folder.
 
 ## How it showed
 

@@ -63,7 +63,7 @@ fn every_kind_of_key_moves_with_its_lifetime_token_and_watch_and_outlasts_a_rest
     let entries = (1..500).map(|n| format!("XADD {{b}}stream {n}-1 seat {n:050}"));
     let group = ["XGROUP CREATE {b}stream g 0", "XREADGROUP GROUP g ada COUNT 400 STREAMS {b}stream >"];
     for write in writes.into_iter().chain(entries).chain(group.map(String::from)) {
-        assert!(!cluster.ask("s0a", &[write]).is_error(""));
+        assert!(!matches!(cluster.ask("s0a", &[write]), Reply::Error(_)));
     }
     let booking = ["MULTI".to_owned(), dated("ONCE {b}token"), "INCR {b}sold".to_owned(), "EXEC".to_owned()];
     let answer = cluster.ask("s0a", &booking);

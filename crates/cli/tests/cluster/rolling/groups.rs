@@ -92,5 +92,5 @@ fn a_node_of_an_added_shard_does_not_deny_groups_before_it_has_heard_the_level()
     old.into_iter().for_each(|id| cluster.fault(Fault::Resume, id));
     let reply = queuing.join().unwrap();
     let has_given_up = reply.is_error("REFUSED") && began.elapsed() > Duration::from_secs(1);
-    assert!(!reply.is_error("") || has_given_up, "{reply:?}");
+    assert!(!matches!(reply, Reply::Error(_)) || has_given_up, "{reply:?}");
 }
