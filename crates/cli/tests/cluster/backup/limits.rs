@@ -64,8 +64,12 @@ impl Writer<'_> {
         self.key(&["ZADD $k inf $v -inf a 5e-324 b"], "ZRANGE $k 0 -1 WITHSCORES");
         self.key(&["RPUSH $k a $v b"], "LRANGE $k 0 -1");
         self.key(&[&format!("SET $k {}", i64::MAX), &format!("INCRBY $k {}", i64::MIN)], "GET $k");
-        // The id counts as an element too.
-        let rest = self.word(MAX_STREAM_ENTRY_BYTES - MAX_VALUE_BYTES - 3 * ELEMENT_OVERHEAD_BYTES);
+        let rest = self.word(
+            MAX_STREAM_ENTRY_BYTES
+                - MAX_VALUE_BYTES
+                - 2 * ELEMENT_OVERHEAD_BYTES
+                - size_of::<skein_data::StreamId>(),
+        );
         let entry = format!("XADD $k {0}-{0} $v {rest}", u64::MAX);
         let stream = self
             .key(&[&entry, "XGROUP CREATE $k $n 0", "XREADGROUP GROUP $n $n STREAMS $k >"], "XRANGE $k - +");
