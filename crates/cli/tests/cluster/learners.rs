@@ -271,14 +271,44 @@ fn an_outdated_folder_cannot_cancel_a_learner_that_has_taken_over() {
 }
 
 #[test]
-fn a_folder_that_has_missed_a_replacement_in_another_shard_is_refused() {
+fn an_unlocked_folder_takes_in_what_it_has_missed() {
     let mut cluster = Cluster::start(2);
+    let [outdated, other] = ["outdated", "other"].map(|name| cluster.copy_config(name));
+    for words in ["replace s0b", "add-shard"] {
+        succeeds(&mut skein(cluster.local.dir(), words));
+    }
+    cluster.reopen();
+    cluster.wait_until(ClusterStatus::is_healthy);
+    eventually("all to hear of it", || {
+        let knows =
+            |id| [cluster.ids()[1], "s2a"].iter().all(|new| cluster.get(id, "/config").1.contains(new));
+        cluster.ids().into_iter().all(knows)
+    });
+    succeeds(&mut skein(&outdated, "replace s1b --host 127.0.0.9"));
+    fails_saying(&mut skein(&other, "replace s0c --host 127.0.0.9"), "s0b has already been replaced");
+    succeeds(&mut skein(&other, "replace s0c --host 127.0.0.9"));
+    for dir in [outdated, other] {
+        assert_eq!(Config::load(dir.join("cluster.toml")).unwrap().shards, cluster.local.config().shards);
+    }
+}
+
+#[test]
+fn a_locked_folder_that_has_missed_a_replacement_in_another_shard_is_refused() {
+    let mut cluster = Cluster::start_like(Spec { locked: true, ..Spec::default() }, 2);
     let outdated = cluster.copy_config("outdated");
+    succeeds(
+        Command::new("cp")
+            .args(["-r", "keys", "credentials"])
+            .arg(&outdated)
+            .current_dir(cluster.local.dir()),
+    );
     succeeds(&mut skein(cluster.local.dir(), "replace s0b"));
     cluster.reopen();
     let successor = cluster.ids()[1];
     eventually("shard 1 to hear of it", || {
-        ["s1a", "s1c"].iter().all(|id| cluster.get(id, "/config").1.contains(successor))
+        let remote = RemoteCluster::load(cluster.local.dir()).unwrap();
+        let told = ["s1a", "s1c"].map(|id| remote.config_of(cluster.node(id), TIMEOUT));
+        told.iter().all(|told| told.as_ref().is_ok_and(|it| it.find(successor).is_ok()))
     });
     fails_saying(&mut skein(&outdated, "replace s1b --host 127.0.0.9"), "s0b has already been replaced");
 }

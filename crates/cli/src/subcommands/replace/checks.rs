@@ -1,5 +1,7 @@
 //! The checks that `skein replace` makes before each step. `--force` skips them.
 
+use std::path::Path;
+
 use anyhow::{bail, ensure};
 use skein_cluster::{
     ClusterStatus, Config, LearnerState, NodeConfig, NodeId, NodeReport, NodeStatus, Origin, RemoteCluster,
@@ -107,25 +109,40 @@ pub fn check_zone(config: &Config, place: NodeId, zone: Option<&Zone>) -> anyhow
     Ok(())
 }
 
-/// Fails if the folder is out of date: somebody may have replaced a node or added a shard from another copy of it.
-pub fn check_folder(cluster: &RemoteCluster, status: &ClusterStatus, place: NodeId) -> anyhow::Result<()> {
+/// Takes into the folder the shards and successors that it has missed, since those of an unlocked cluster can be added without one.
+/// Fails if the operator chose without knowing of a replacement in this shard, or if their keys are in another copy of the folder.
+pub fn update_folder(
+    dir: &Path,
+    cluster: &RemoteCluster,
+    status: &ClusterStatus,
+    place: NodeId,
+) -> anyhow::Result<()> {
     let Some(told) = running_config(cluster, status, place)? else { return Ok(()) };
-    for (at, NodeConfig { id, client, generation, .. }) in told.nodes() {
-        let Some(shard) = cluster.config.shards.get(usize::from(at.shard)) else {
-            bail!(
-                "shard {} has been added, which this folder does not know; get the folder from whoever did that",
-                at.shard
-            )
-        };
-        let Some(listed) = shard.nodes.get(usize::from(at.replica)) else { continue };
+    let mut missed =
+        told.nodes().filter_map(|(at, node)| Some((at, news(&cluster.config, at, node)?))).peekable();
+    let Some((_, first)) = missed.peek() else { return Ok(()) };
+    ensure!(
+        cluster.credentials.is_none(),
+        "{first}, which this folder does not know; get the folder from whoever did that"
+    );
+    skein_cluster::record_successors(dir, &told)?;
+    for (at, change) in missed {
         ensure!(
-            *generation <= listed.generation,
-            "{} has already been replaced by {id} at {client}, which this folder does not know; \
-             get the folder from whoever did that",
-            listed.id,
+            at.shard != place.shard,
+            "{change}, which this folder has only now learned; see `skein status`, and run the command again if it is still needed"
         );
+        say!("The folder has learned that {change}.");
     }
     Ok(())
+}
+
+/// What `config` has missed, if `node` runs at `at`.
+fn news(config: &Config, at: NodeId, node: &NodeConfig) -> Option<String> {
+    let Some(shard) = config.shards.get(usize::from(at.shard)) else {
+        return (at.replica == 0).then(|| format!("shard {} has been added", at.shard));
+    };
+    let listed = shard.nodes.get(usize::from(at.replica)).filter(|it| it.generation < node.generation)?;
+    Some(format!("{} has already been replaced by {} at {}", listed.id, node.id, node.client))
 }
 
 /// Fails unless the other replicas have every commit, so that the shard can do without the old server's disk. This is the rule

@@ -14,8 +14,8 @@ use skein_cluster::{
 };
 
 use self::checks::{
-    check_before_resuming, check_folder, check_not_promoted, check_other_successors, check_peers, check_zone,
-    learner_state, running_config,
+    check_before_resuming, check_not_promoted, check_other_successors, check_peers, check_zone,
+    learner_state, running_config, update_folder,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -142,7 +142,7 @@ fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
     check_not_replaced(&cluster.config, &args.node)?;
     let status = progress::settled_status(&cluster, place)?;
     if !args.force && cluster.config.replicas() > 1 {
-        check_folder(&cluster, &status, place)?;
+        update_folder(&args.dir, &cluster, &status, place)?;
         check_peers(&status, place)?;
     }
     let start = if status.node(place).is_active() && !args.now { Start::AsLearner } else { Start::InPlace };
@@ -158,7 +158,7 @@ fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
     if LocalCluster::is_in(&args.dir) {
         begin_here(args, place, start, &approve)?;
     } else {
-        begin(args, &cluster, place, start, &approve)?;
+        begin(args, &RemoteCluster::load(&args.dir)?, place, start, &approve)?;
     }
     Ok(start)
 }
@@ -292,7 +292,7 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
     progress::wait_for_turn(&turn, place);
     if !args.force && cluster.config.learner(place).is_some() {
         let status = progress::settled_status(&cluster, place)?;
-        check_folder(&cluster, &status, place)?;
+        update_folder(&args.dir, &cluster, &status, place)?;
         check_other_successors(&status, &cluster.config, place)?;
         if args.now || !status.node(place).is_active() {
             check_peers(&status, place)?;
