@@ -219,6 +219,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A shard stopped, or a replica never healed
 
+- [A forced start gives slots back to a removed shard](forced-start-revives-a-removed-shard.md)
 - [An added shard whose servers are gone cannot be removed](dead-empty-shard-cannot-be-removed.md)
 - [A healer replaced one place again and again, whatever `--per-hour` said](healer-ignores-its-hourly-limit.md)
 - [A recovering replica asked for its leader without end](recovering-replica-floods-its-leader.md)
