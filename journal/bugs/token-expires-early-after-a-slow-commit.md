@@ -24,4 +24,4 @@ None.
 
 ## Attempts that failed
 
-The first test let the mutant live: the search for expired keys also reads the time, and had shifted the samples.
+The first test let the mutant live. It sent the token again so late that the next sample, which is right, had taken the place of the wrong one.

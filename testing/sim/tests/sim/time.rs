@@ -228,7 +228,7 @@ fn a_token_is_kept_from_its_commit_although_a_sample_was_due_at_its_turn() -> Te
             shard.0.world.pause(node(follower)?, PAUSE_MS * 1_000);
         }
         let answer = shard.0.wait_for(first)?;
-        shard.run(KEEP_MS - PAUSE_MS / 4)?;
+        shard.run(KEEP_MS - PAUSE_MS / 2)?;
         let again = book(&mut shard)?;
         assert_eq!(shard.0.wait_for(again)?, answer);
     }
