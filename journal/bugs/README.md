@@ -101,6 +101,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [A half-closed client gets no reply to a blocking pop](half-closed-pop-gets-no-reply.md)
 - [A backup or an export is dated after its cut](backup-claims-a-later-moment.md)
 - [A blocked `XREAD` misses an entry that is trimmed at once](blocked-xread-misses-a-trimmed-entry.md)
 - [A blocked `XREAD … $` skipped entries after an outage](blocked-xread-skips-entries.md)
