@@ -18,7 +18,7 @@ The interpreter reads a pipeline far ahead of its execution, so that commands ca
 The command table says what each command `Uses`. Local commands use state unless their row says otherwise, so a new one is safe by default.
 
 - **Such a command waits in the pipeline as words,** and runs at its front.
-- **One that bears on how later commands are read stays in the input until its turn,** and so does all that follows it. Those are `AUTH`, `HELLO`, `RESET`, the subscribing commands and `SCRIPT EXISTS`.
+- **One that bears on how later commands are read stays in the input until its turn,** and so does all that follows it. Those are `AUTH`, `HELLO`, `RESET` and the subscribing commands. `SCRIPT EXISTS` was among them at first, which made two simulated bulk loads miss their time. It answers as it is read, which is when `EVALSHA` looks too.
 - **In a block either kind is deferred,** with all later commands. They are kept as words, and planned when the `EXEC` has its turn, within the connection's budget. Other blocks are still planned as they arrive.
 - **`PUBLISH` gets its count as its transaction leaves the session.** The count is still part of its step, so a token saves it.
 

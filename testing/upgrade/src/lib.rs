@@ -85,7 +85,10 @@ pub struct Transfer {
 pub fn archives(name: &str) -> Result<Vec<PathBuf>> {
     let formats = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures"))?;
     let paths = formats.map(|format| Ok(format?.path().join(format!("{name}.tar.zst"))));
-    Ok(paths.collect::<Result<Vec<_>>>()?.into_iter().filter(|path| path.exists()).collect())
+    let mut found = paths.collect::<Result<Vec<_>>>()?;
+    found.retain(|path| path.exists());
+    anyhow::ensure!(!found.is_empty(), "there is no fixture {name}");
+    Ok(found)
 }
 
 /// Unpacks an archive as the local cluster `dir`.

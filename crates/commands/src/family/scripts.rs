@@ -110,9 +110,10 @@ pub fn script(Context { client, node, out, work_bytes }: &mut Context, args: Arg
     Ok(())
 }
 
-/// `SCRIPT LOAD` and `SCRIPT FLUSH` take effect as they are read, even in a block, since `EVALSHA` finds its script at that time.
+/// `SCRIPT LOAD`, `FLUSH` and `EXISTS` use the cache as they are read, even in a block, since `EVALSHA` finds its script at that time.
 pub fn acts_at_once(command: &str, args: Args) -> bool {
-    command == "script" && args.first().is_some_and(|verb| is(verb, "LOAD") || is(verb, "FLUSH"))
+    command == "script"
+        && args.first().is_some_and(|verb| ["LOAD", "FLUSH", "EXISTS"].iter().any(|it| is(verb, it)))
 }
 
 /// Whether a request may have the node compile for milliseconds.

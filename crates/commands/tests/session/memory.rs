@@ -111,6 +111,7 @@ impl Memory {
 
 fn assert_within_limits(Transaction { steps, token }: &Transaction) {
     assert!(token.is_some() || !steps.is_empty(), "an empty transaction left the session");
+    assert!(steps.len() <= 2 * MAX_STEPS);
     let is_of_procedure = |position: u32| position.trailing_ones() >= 14;
     let counted = steps
         .iter()

@@ -26,8 +26,9 @@ struct Client {
     node: NodeId,
     /// All its requests are `ASYNC` units.
     is_async: bool,
-    /// It is behind a proxy that the node is not told of. Any other is a bulk load.
     is_proxied: bool,
+    /// It calls itself a bulk load. All do, but those behind a proxy that the node is not told of.
+    is_named: bool,
     requests: Vec<Request>,
     left_us: Option<u64>,
 }
@@ -35,7 +36,7 @@ struct Client {
 impl Client {
     /// Those to its requests, and not to its name.
     fn replies<'a>(&self, sessions: &'a Sessions) -> &'a [super::Reply] {
-        sessions.replies(self.connection).get(usize::from(!self.is_proxied)..).unwrap_or_default()
+        sessions.replies(self.connection).get(usize::from(self.is_named)..).unwrap_or_default()
     }
 }
 
@@ -105,7 +106,11 @@ impl Workload {
         let node = any_node(&mut self.rng, world);
         let connection = self.sessions.connect(world, node);
         let (is_async, is_proxied) = (self.rng.percent(20), self.rng.percent(25));
-        if !is_proxied {
+        let is_named = !is_proxied || self.clients.len().is_multiple_of(2);
+        if is_proxied && is_named {
+            self.sessions.send(connection, "PROXY UNKNOWN\r\n");
+        }
+        if is_named {
             self.sessions.send(connection, "CLIENT SETNAME bulk-load\r\n");
         }
         self.clients.push(Client {
@@ -113,6 +118,7 @@ impl Workload {
             node,
             is_async,
             is_proxied,
+            is_named,
             requests: Vec::new(),
             left_us: None,
         });

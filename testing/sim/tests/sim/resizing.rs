@@ -23,7 +23,7 @@ fn a_watch_notices_a_flush_from_before_its_keys_shard_was_added() -> TestResult 
         .world
         .move_slots(node("s0a")?, MoveOrder { first: 0, last: SLOTS - 1, to: 1, bytes_per_s: u64::MAX });
     cluster.run_until("s0a", "ends its order: Ok")?;
-    expect_conflict(&mut cluster, watched)
+    expect_conflict(&mut cluster, watched, 100)
 }
 
 #[test]
@@ -59,16 +59,17 @@ fn a_watch_notices_a_flush_whatever_befalls_the_first_move_to_its_keys_shard() -
             cluster.run(500_000)?;
             cluster.world.move_slots(source, order);
         }
-        expect_conflict(&mut cluster, watched).map_err(|error| format!("{fault} after {delays}: {error}"))?;
+        expect_conflict(&mut cluster, watched, 1_000)
+            .map_err(|error| format!("{fault} after {delays}: {error}"))?;
     }
     Ok(())
 }
 
-fn expect_conflict(cluster: &mut TestCluster, watched: Watched) -> TestResult {
+fn expect_conflict(cluster: &mut TestCluster, watched: Watched, delays: u64) -> TestResult {
     let mut guarded = cluster.transaction(None, "get x0, set y0 b")?;
     guarded.steps[0].op = Op::Guard(Condition::Unchanged(watched));
     let ticket = cluster.world.submit(node("s0b")?, guarded).ok_or("it is down")?;
-    cluster.run(1_000 * DELAY_US)?;
+    cluster.run(delays * DELAY_US)?;
     let reply = cluster.world.reply(ticket);
     ensure(matches!(reply, Some(Ok(Answer::Rejected(Rejection::Conflict)))), reply)
 }

@@ -172,11 +172,21 @@ fn round_times(items: &mut [Frame]) {
         let (ms, now_ms) = (time.parse::<i64>().unwrap(), skein_check::unix_ms() as i64);
         *time = ((ms.min(now_ms - ms) / 1_000 + GRAIN_S / 2) / GRAIN_S).to_string();
     }
+    for at in (1..items.len()).filter(|_| HIDES_LAG.get()) {
+        if matches!(&items[at - 1], Frame::Simple(_, name) if name == "lag") {
+            items[at] = Frame::Null(':');
+        }
+    }
     for item in items {
         if let Frame::Aggregate(_, inner) = item {
             round_times(inner);
         }
     }
+}
+
+thread_local! {
+    /// Whether this test leaves the `lag` of consumer groups out of its comparisons.
+    pub static HIDES_LAG: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
 /// The strings and numbers in a reply, however they are nested.

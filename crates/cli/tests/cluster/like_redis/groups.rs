@@ -5,7 +5,7 @@
 use skein_cluster::Spec;
 use skein_data::Level;
 
-use super::collections::{Pair, in_script};
+use super::collections::{HIDES_LAG, Pair, in_script};
 use super::wire::{Wire, Words, words};
 use super::{Dealer, Redis};
 use crate::harness::Cluster;
@@ -43,8 +43,18 @@ const EDGES: &str = "XGROUP, XGROUP BAD, XGROUP HELP x, XGROUP CREATE u g, XGROU
 
 #[test]
 fn consumer_groups_get_the_replies_that_redis_gives() {
-    // The next level differs only in `lag`, which Redis 7.0 has wrong after a trim.
-    let cluster = Cluster::start_like(Spec { level: Some(Level::GROUPS), ..Spec::default() }, 3);
+    compare_at(Level::GROUPS);
+}
+
+/// Redis 7.0 has the lag wrong after a trim, as level 2 has.
+#[test]
+fn and_so_they_do_at_the_newest_level_but_for_their_lag() {
+    HIDES_LAG.set(true);
+    compare_at(Level::NEWEST);
+}
+
+fn compare_at(level: Level) {
+    let cluster = Cluster::start_like(Spec { level: Some(level), ..Spec::default() }, 3);
     let Some((redis, _)) = Redis::start(&cluster) else { return };
     let (mut dealer, mut recent) = (Dealer::new(), Vec::new());
     let mut wires = Vec::from_iter(cluster.ids().into_iter().flat_map(|id| {

@@ -24,7 +24,7 @@ fn slow_reads(count: usize) -> String {
 
 /// Commands of 50 kB, with short replies.
 fn padding(count: usize) -> String {
-    format!("COMMAND INFO {}\r\n", "a".repeat(50_000)).repeat(count)
+    format!("SCRIPT EXISTS {}\r\n", "a".repeat(50_000)).repeat(count)
 }
 
 impl Stage {
