@@ -190,6 +190,7 @@ A few words come up everywhere:
 
 ## Operating
 
+- [What the fixes after 0.2.0 cost a booking](cost-of-the-later-fixes.md)
 - [Running a cluster on one machine](local-cluster.md)
 - [`skein import`](import.md)
 - [Backups, restores and exports](backups.md)

@@ -1,0 +1,14 @@
+# What the fixes after 0.2.0 cost a booking
+
+Four fixes added work to every booking: a match for each command, for [its turn](bugs/commands-use-state-before-their-turn.md); passes over the steps, for [saved answers](bugs/finalize-scrambles-a-saved-answer.md)
+and [counts of subscribers](bugs/contended-script-counts-no-subscribers.md); and a flag for [forced shards](bugs/forced-shard-serves-slots-that-it-gave-away.md). They were measured only together.
+
+Plain release builds of a94603e8 and 8841d994 ran alternately on an otherwise idle virtual machine with 32 cores: `skein up --shards 8 --delay 1ms`, and `skein bench --rate 60000 --duration 30s`.
+Every run committed 57,559 a second, with a clean audit.
+
+| Build | Servers' CPU for a booking, µs | Cross-shard p99, ms |
+| --- | --- | --- |
+| 0.2.0 | 232, 240, 250 | 37.7, 24.1, 20.5 |
+| With the fixes | 250, 252, 246 | 23.0, 22.0, 19.4 |
+
+The median CPU is 4% higher. But the host grew quieter from run to run, and the quietest pair differs by −1.5%, so three runs cannot tell that from noise. The peak rate was not measured.
