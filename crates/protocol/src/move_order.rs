@@ -50,6 +50,8 @@ pub enum MoveError {
     TooSlow,
     /// A change of the list of shards does not fit the list that this node has.
     OtherRoster,
+    /// The cluster was made for a restore, which has not begun.
+    AwaitsRestore,
     /// A step was refused.
     Refused(Refusal),
 }
@@ -57,7 +59,12 @@ pub enum MoveError {
 impl MoveError {
     /// Whether the same order may succeed soon, without an operator's help.
     pub fn is_passing(self) -> bool {
-        !matches!(self, Self::Invalid | Self::Refused(Refusal::DiskFull(_) | Refusal::DiskTooSmall(_)))
+        !matches!(
+            self,
+            Self::Invalid
+                | Self::AwaitsRestore
+                | Self::Refused(Refusal::DiskFull(_) | Refusal::DiskTooSmall(_))
+        )
     }
 }
 
@@ -71,6 +78,7 @@ impl fmt::Display for MoveError {
             Self::Cancelled => "a FLUSHALL or the target has cancelled the move",
             Self::TooSlow => "a shard is too slow, or the slots are written faster than they can be copied",
             Self::OtherRoster => "the list of shards has changed meanwhile",
+            Self::AwaitsRestore => "slots and shards cannot change until `skein restore` has finished",
             Self::Refused(refusal) => return refusal.fmt(f),
         })
     }

@@ -87,8 +87,13 @@ impl Ownership {
         Self { awaits_restore, is_as_founded: self.is_as_founded && !awaits_restore, ..self }
     }
 
+    /// Whether it is closed for a restore that has not begun.
+    pub fn awaits_restore(&self) -> bool {
+        self.awaits_restore && self.state.restore == RestoreStage::Never
+    }
+
     fn is_closed(&self) -> bool {
-        self.state.restore.is_closed() || (self.awaits_restore && self.state.restore == RestoreStage::Never)
+        self.state.restore.is_closed() || self.awaits_restore()
     }
 
     /// The state.

@@ -10,7 +10,7 @@ mod loads;
 
 use std::collections::VecDeque;
 
-use skein_data::{Answer, Control, ControlOp, Due, Export, Exported, MapChanges, RosterChange};
+use skein_data::{Answer, Control, ControlOp, Due, Export, Exported, MapChanges, Ownership, RosterChange};
 
 use self::attempt::Attempt;
 use self::janitor::{Janitor, own_slots};
@@ -111,6 +111,13 @@ impl Reading {
     }
 }
 
+/// What a leader owns, if that may change. An added shard awaits no restore, and would serve its slots as empty ones.
+/// Only a setting says that one is awaited, so this cannot be left to the verdicts.
+fn open_ownership(scheduler: Option<&Scheduler>) -> Result<&Ownership, MoveError> {
+    let ownership = &scheduler.ok_or(MoveError::NotLeader)?.slots.ownership;
+    if ownership.awaits_restore() { Err(MoveError::AwaitsRestore) } else { Ok(ownership) }
+}
+
 impl Mover {
     /// Starts on an order, unless that fails at once.
     pub fn start(
@@ -119,7 +126,7 @@ impl Mover {
         scheduler: Option<&Scheduler>,
         cx: &Context,
     ) -> Result<(), MoveError> {
-        let ownership = &scheduler.ok_or(MoveError::NotLeader)?.slots.ownership;
+        let ownership = open_ownership(scheduler)?;
         let slots = order.first..=order.last;
         let map = &cx.settings.slots;
         if !map.has(&slots, order.to) || !map.is_active(order.to) || order.to == cx.me.shard {
@@ -149,7 +156,7 @@ impl Mover {
         scheduler: Option<&Scheduler>,
         cx: &Context,
     ) -> Result<(), MoveError> {
-        scheduler.ok_or(MoveError::NotLeader)?;
+        open_ownership(scheduler)?;
         if self.resizing.is_some() {
             return Ok(());
         }
