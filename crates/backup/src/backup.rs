@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::archive::{Archive, Chain, RunId, Span, reading};
 use crate::base::Copier;
 use crate::nodes::{Nodes, PATIENCE};
+use crate::openness::{Closed, Openness};
 use crate::place::Place;
 use crate::progress::Progress;
 use crate::replay::{self, Cut, Replay};
@@ -136,7 +137,7 @@ impl Backup {
                     let Some(reason) = reason_for_base(&error) else { return Err(error) };
                     self.progress.say(&format!("Some moments cannot be restored: {reason}."));
                     run = tokio::select! {
-                        run = self.finished_run(None) => run?,
+                        run = self.base_once_open() => run?,
                         () = &mut stop => return Err(error),
                     };
                 }
@@ -153,6 +154,15 @@ impl Backup {
                 self.take(false).await.context(Pruned)
             }
             confirmed => confirmed.map(|()| run.chain.span),
+        }
+    }
+
+    async fn base_once_open(&self) -> Result<Run> {
+        loop {
+            match self.finished_run(None).await {
+                Err(error) if error.is::<Closed>() => {}
+                result => return result,
+            }
         }
     }
 
@@ -202,7 +212,7 @@ impl Backup {
             parent.cloned().unwrap_or(Chain { cluster: nodes.id(), keep_tokens_ms, ..Chain::default() });
         chain.links.push((id, 0));
         chain.open_for_ms = *open_for_ms;
-        let mut run = Run::new(self, id, chain, cursor);
+        let mut run = Run::new(self, id, chain, cursor, Openness::check(nodes).await?);
         let filled = self.fill(&mut run, parent, start.timestamp()).await;
         // Once a head has been sent it may arrive, and another run may add to it. What is left here, pruning deletes.
         if filled.is_err() && run.heads == 0 {
@@ -253,6 +263,7 @@ pub(crate) struct Run {
     place: Place,
     progress: Progress,
     reader: Reader,
+    openness: Openness,
     /// What has been read, and is in no segment yet.
     segment: Vec<u8>,
     /// How far it has read, and when it got there.
@@ -270,7 +281,7 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    fn new(backup: &Backup, id: RunId, chain: Chain, cursor: Cursor) -> Self {
+    fn new(backup: &Backup, id: RunId, chain: Chain, cursor: Cursor, openness: Openness) -> Self {
         let (segment, read_ms, latest_ms, delayed) = Default::default();
         let (place, progress, reader) =
             (backup.place.clone(), backup.progress.clone(), backup.source.read(cursor.clone()));
@@ -281,6 +292,7 @@ impl Run {
             place,
             progress,
             reader,
+            openness,
             segment,
             cursor: (cursor, Instant::now()),
             read_ms,
@@ -378,7 +390,7 @@ impl Run {
 
     async fn save_news(&mut self) -> Result<()> {
         let last = self.cursor.0.timestamp();
-        if last > self.chain.last {
+        if last > self.chain.last && self.openness.has_lasted().await {
             self.add_reading();
             self.save(last, self.read_ms).await?;
         }
@@ -405,6 +417,7 @@ impl Run {
         self.add_reading();
         (self.mark, self.cursor.1) = (Some(mark), Instant::now());
         self.read_to(mark).await?;
+        ensure!(self.openness.has_lasted().await, Closed);
         self.save(mark, before_ms.max(self.latest_ms)).await
     }
 }

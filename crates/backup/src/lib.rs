@@ -16,6 +16,7 @@ mod backup;
 mod base;
 mod export;
 mod nodes;
+mod openness;
 mod place;
 mod progress;
 mod replay;

@@ -22,7 +22,7 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 const SILENCE: Duration = Duration::from_secs(20);
 
 /// How long to wait after a failure, and how old a status may be.
-const PAUSE: Duration = Duration::from_millis(200);
+pub(crate) const PAUSE: Duration = Duration::from_millis(200);
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -53,8 +53,13 @@ impl Nodes {
     }
 
     pub async fn status(&self) -> Result<Arc<ClusterStatus>> {
+        self.status_within(PAUSE).await
+    }
+
+    /// A status that is younger than `age`.
+    pub async fn status_within(&self, age: Duration) -> Result<Arc<ClusterStatus>> {
         let mut known = self.known.lock().await;
-        if let Some((_, status)) = known.status.as_ref().filter(|(taken, _)| taken.elapsed() < PAUSE) {
+        if let Some((_, status)) = known.status.as_ref().filter(|(taken, _)| taken.elapsed() < age) {
             return Ok(status.clone());
         }
         let mut cluster = known.cluster.clone();
@@ -143,6 +148,11 @@ impl Link {
 
     async fn text(&self, body: Incoming) -> Result<String> {
         Ok(String::from_utf8_lossy(&from(&self.node, body.collect()).await?.to_bytes()).trim().to_owned())
+    }
+
+    pub async fn get(&mut self, path: &str) -> Result<String> {
+        let body = self.send(Method::GET, path, Bytes::new()).await?;
+        self.text(body).await
     }
 
     pub async fn post(&mut self, path: &str, body: Bytes) -> Result<String> {

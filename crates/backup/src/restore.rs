@@ -117,7 +117,7 @@ impl Restore {
 }
 
 /// The furthest stage that any node has seen committed.
-fn stage_of(status: &ClusterStatus) -> RestoreStage {
+pub(crate) fn stage_of(status: &ClusterStatus) -> RestoreStage {
     status.nodes().flat_map(|node| &node.status).map(|status| status.restore).max().unwrap_or_default()
 }
 

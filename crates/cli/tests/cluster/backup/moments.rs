@@ -55,7 +55,7 @@ fn keeping_changes_for_5_s() -> Cluster {
 }
 
 /// The last moment that the place can restore.
-fn reach_ms(place: &Place) -> u64 {
+pub(super) fn reach_ms(place: &Place) -> u64 {
     let said = succeeds(&mut place.command("verify-backup --from"));
     said.split(['(', ')']).filter_map(|ms| ms.parse().ok()).max().unwrap()
 }
@@ -186,7 +186,8 @@ fn a_following_backup_outlasts_the_shards_that_it_began_with() {
     succeeds(&mut skein(cluster.local.dir(), "add-shard"));
     succeeds(&mut skein(cluster.local.dir(), "remove-shard 0"));
     let address = LocalCluster::open(cluster.local.dir()).unwrap().config().first_node().client.clone();
-    assert!(!Connection::open(&address, TIMEOUT).unwrap().call("ADD a 1").unwrap().is_error(""));
+    let reply = Connection::open(&address, TIMEOUT).unwrap().call("ADD a 1").unwrap();
+    assert!(!matches!(reply, Reply::Error(_)), "{reply:?}");
     let written_ms = unix_ms();
     eventually("the archive", || reach_ms(&place) > written_ms + 1_000);
     assert_eq!(place.restore(2, "").ask("s0a", &["MGET a b"]), Reply::Array(vec![text(3), text(1)]));

@@ -1,10 +1,12 @@
 //! The clusters that a restore fills, and those that it leaves alone.
 
 use rustix::process::{Pid, Signal, kill_process};
+use skein_check::unix_ms;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Address, Fault, LocalCluster, Ports, Spec};
 use skein_data::RestoreStage;
 
+use super::moments::reach_ms;
 use super::{Place, Running, export};
 use crate::deployment::Deployment;
 use crate::harness::{Cluster, TIMEOUT, dated, eventually, fails_saying, ok, skein, succeeds, text};
@@ -191,4 +193,45 @@ fn a_deployment_that_is_made_for_a_restore_refuses_its_clients_until_it_has_the_
     });
     assert!(restoring.0.wait().unwrap().success() && !new.remote().config.awaits_restore);
     assert_eq!(new.ask("s0b", "GET sold"), text(8));
+}
+
+const UNFINISHED: &str = "until `skein restore` has finished";
+
+#[test]
+fn no_backup_or_export_has_a_moment_of_an_unfinished_restore() {
+    let (source, target) = (Cluster::start(1), Cluster::start(2));
+    let [place, followed, refused] = [(); 3].map(|()| Place::folder());
+    (0..50).for_each(|n| assert_eq!(source.ask("s0a", &[format!("SET {n} {}", "x".repeat(400_000))]), ok()));
+    succeeds(&mut place.backup(&source, ""));
+    let _following = followed.follow(&target);
+    let slow = Running(place.restore_into(target.local.dir(), "--rate 1MB").spawn().unwrap());
+    target.wait_until(|status| {
+        status.nodes().flat_map(|it| &it.status).all(|it| matches!(it.restore, RestoreStage::Filling(_)))
+    });
+    drop(slow);
+    let closed_ms = unix_ms();
+
+    fails_saying(&mut skein(target.local.dir(), "export"), UNFINISHED);
+    fails_saying(&mut refused.backup(&target, ""), UNFINISHED);
+    assert!(reach_ms(&followed) <= closed_ms);
+
+    succeeds(&mut place.restore_into(target.local.dir(), ""));
+    eventually("a new base", || reach_ms(&followed) > closed_ms);
+    assert_eq!(followed.restore(1, "").ask("s0a", &["DBSIZE"]), Reply::Integer(50));
+}
+
+#[test]
+fn a_cluster_that_awaits_its_restore_is_neither_resized_nor_copied() {
+    let (source, place) = (Cluster::start(1), Place::folder());
+    assert_eq!(source.ask("s0a", &["SET seat ada"]), ok());
+    succeeds(&mut place.backup(&source, ""));
+    let target = Cluster::start_like(Spec { awaits_restore: true, ..Spec::default() }, 2);
+    for command in ["move --slots 0-16383 --to 1", "add-shard", "remove-shard 1", "export"] {
+        fails_saying(&mut skein(target.local.dir(), command), UNFINISHED);
+    }
+    fails_saying(&mut Place::folder().backup(&target, ""), UNFINISHED);
+
+    succeeds(&mut place.restore_into(target.local.dir(), ""));
+    succeeds(&mut skein(target.local.dir(), "move --slots 0-16383 --to 1"));
+    assert_eq!(export(&target, "")["seat"]["value"], "ada");
 }

@@ -19,7 +19,7 @@ fn call(connection: &mut Connection, command: &str) -> Reply {
         reply = connection.call(command).unwrap();
         !reply.is_error("REFUSED")
     });
-    assert!(!reply.is_error(""), "{command:.80}: {reply:?}");
+    assert!(!matches!(reply, Reply::Error(_)), "{command:.80}: {reply:?}");
     reply
 }
 
