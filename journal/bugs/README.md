@@ -101,6 +101,12 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [An added shard opens a deployment that awaits its restore](added-shard-opens-an-awaiting-deployment.md)
+- [A following backup took an old restore for a new one, and stopped saving](follow-takes-an-old-restore-for-a-new-one.md)
+- [A half-restored cluster is backed up and exported](half-restored-cluster-is-exported.md)
+- [A crowd of scripts that count the subscribers of changing channels is refused](scripts-with-changing-channels-are-refused.md)
+- [A silent leader stalled a following backup for 2 s](silent-leader-stalls-a-following-backup.md)
+- [An import by TLS refuses a replica that replicates without TLS](tls-import-refuses-a-current-replica.md)
 - [A half-closed client gets no reply to a blocking pop](half-closed-pop-gets-no-reply.md)
 - [A backup or an export is dated after its cut](backup-claims-a-later-moment.md)
 - [A blocked `XREAD` misses an entry that is trimmed at once](blocked-xread-misses-a-trimmed-entry.md)

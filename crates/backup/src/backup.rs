@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use skein_client::feed::{Batch, Cursor, FeedError, Reader, Source};
 use skein_cluster::RemoteCluster;
-use skein_data::Timestamp;
+use skein_data::{RestoreStage, Timestamp};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::archive::{Archive, Chain, RunId, Span, reading};
@@ -390,11 +390,18 @@ impl Run {
 
     async fn save_news(&mut self) -> Result<()> {
         let last = self.cursor.0.timestamp();
-        if last > self.chain.last && self.openness.has_lasted().await {
-            self.add_reading();
-            self.save(last, self.read_ms).await?;
+        if last <= self.chain.last {
+            return Ok(());
         }
-        Ok(())
+        match self.openness.restore_since().await {
+            // The changes do not tell of a restore from before this run, which only shards that were down then know of.
+            Some(RestoreStage::Restored(_)) => Err(FeedError::NewOrigin.into()),
+            Some(_) => Ok(()),
+            None => {
+                self.add_reading();
+                self.save(last, self.read_ms).await
+            }
+        }
     }
 
     async fn read_to(&mut self, goal: Timestamp) -> Result<()> {
@@ -417,7 +424,7 @@ impl Run {
         self.add_reading();
         (self.mark, self.cursor.1) = (Some(mark), Instant::now());
         self.read_to(mark).await?;
-        ensure!(self.openness.has_lasted().await, Closed);
+        ensure!(self.openness.restore_since().await.is_none(), Closed);
         self.save(mark, before_ms.max(self.latest_ms)).await
     }
 }

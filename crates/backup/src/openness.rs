@@ -5,14 +5,15 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use skein_cluster::{ClusterStatus, NodeReport, NodeStatus};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use skein_cluster::{ClusterStatus, NodeReport, NodeStatus, Role};
 use skein_data::RestoreStage;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::nodes::{Nodes, PAUSE};
 use crate::restore::stage_of;
 
-/// How long the nodes' status may lag behind a restore that has just finished.
+/// How long the nodes' status may lag behind a restore that has just finished, or a shard be without a leader.
 const LAG: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
@@ -25,12 +26,13 @@ pub(crate) struct Closed;
 pub(crate) struct Openness {
     nodes: Nodes,
     stage: RestoreStage,
-    /// A restore closes all shards at once. So one leader can tell, and no silent node need hold up every save.
-    witness: Option<NodeReport>,
+    /// A restore closes all shards at once. So whichever of one shard's replicas leads can tell, and no silent node need hold up a save.
+    witnesses: Vec<NodeReport>,
 }
 
-fn witness_in(status: &ClusterStatus) -> Option<NodeReport> {
-    status.shards.iter().find(|it| it.is_serving() && !it.is_leaving)?.leader().cloned()
+fn witnesses_in(status: &ClusterStatus) -> Vec<NodeReport> {
+    let shard = status.shards.iter().find(|it| it.is_serving() && !it.is_leaving);
+    shard.map(|it| it.nodes.clone()).unwrap_or_default()
 }
 
 impl Openness {
@@ -44,34 +46,49 @@ impl Openness {
                 && stage == RestoreStage::Never
                 && status.shards.iter().any(|shard| shard.id < config.founding_shards());
             if !is_awaited && !stage.is_closed() {
-                return Ok(Self { nodes: nodes.clone(), stage, witness: witness_in(&status) });
+                return Ok(Self { nodes: nodes.clone(), stage, witnesses: witnesses_in(&status) });
             }
             ensure!(began.elapsed() < LAG, Closed);
             sleep(PAUSE).await;
         }
     }
 
-    /// Whether no node tells of a restore that has closed or filled it since. So the last changes of a lost cluster are still saved.
-    pub async fn has_lasted(&mut self) -> bool {
+    /// The stage of a restore that has closed or filled it since, if a node tells of one. So the last changes of a lost cluster are still saved.
+    pub async fn restore_since(&mut self) -> Option<RestoreStage> {
         // No stage follows the other open ones.
-        self.stage != RestoreStage::Never
-            || matches!(self.stage_now().await, None | Some(RestoreStage::Never | RestoreStage::Declined))
+        if self.stage != RestoreStage::Never {
+            return None;
+        }
+        self.stage_now().await.filter(|stage| !matches!(stage, RestoreStage::Never | RestoreStage::Declined))
     }
 
     async fn stage_now(&mut self) -> Option<RestoreStage> {
-        if let Ok(Some(stage)) = timeout(PAUSE, self.ask_witness()).await {
+        if let Ok(Some(stage)) = timeout(LAG, self.ask_witnesses()).await {
             return Some(stage);
         }
         let status = self.nodes.status_within(Duration::ZERO).await.ok()?;
-        self.witness = witness_in(&status);
+        self.witnesses = witnesses_in(&status);
         Some(stage_of(&status))
     }
 
-    /// Its stage, if it still leads.
-    async fn ask_witness(&self) -> Option<RestoreStage> {
-        let witness = self.witness.as_ref()?;
-        let text = self.nodes.link(witness).await.ok()?.get("/status?brief").await.ok()?;
-        let status: NodeStatus = serde_json::from_str(&text).ok()?;
-        (status.cluster.0 == self.nodes.id() && Some(status.role) == witness.role).then_some(status.restore)
+    /// The stage of the first that answers as a leader.
+    async fn ask_witnesses(&self) -> Option<RestoreStage> {
+        let mut answers = FuturesUnordered::from_iter(self.witnesses.iter().map(|it| self.once_leading(it)));
+        loop {
+            if let Some(stage) = answers.next().await? {
+                return Some(stage);
+            }
+        }
+    }
+
+    async fn once_leading(&self, witness: &NodeReport) -> Option<RestoreStage> {
+        let mut link = self.nodes.link(witness).await.ok()?;
+        loop {
+            let status: NodeStatus = serde_json::from_str(&link.get("/status?brief").await.ok()?).ok()?;
+            if status.role == Role::Leader {
+                return (status.cluster.0 == self.nodes.id()).then_some(status.restore);
+            }
+            sleep(PAUSE).await;
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod bookings;
 mod damage;
+mod following;
 mod limits;
 mod moments;
 mod s3;

@@ -1,0 +1,56 @@
+//! A following backup goes on saving, whatever befalls the nodes that it asks about restores.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use skein_check::unix_ms;
+use skein_cluster::{ClusterStatus, Fault};
+
+use super::Place;
+use super::moments::reach_ms;
+use crate::harness::{Cluster, eventually, ok, succeeds};
+
+#[test]
+fn a_silent_leader_holds_up_no_save() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    let _following = place.follow(&cluster);
+    // A backup that waits for the silent node saves nothing for over 2 s, so it fails every attempt.
+    eventually("a save soon after a failover", || {
+        cluster.wait_until(ClusterStatus::is_healthy);
+        cluster.make_leader("s0a");
+        let led_ms = unix_ms();
+        eventually("a save under that leader", || reach_ms(&place) > led_ms);
+        cluster.fault(Fault::Pause, "s0a");
+        let paused_ms = unix_ms();
+        assert_eq!(cluster.ask("s0b", &["SET seat ann"]), ok());
+        eventually("a save under the next", || reach_ms(&place) > paused_ms);
+        let took_ms = unix_ms() - paused_ms;
+        cluster.fault(Fault::Resume, "s0a");
+        took_ms < 2_000
+    });
+}
+
+#[test]
+fn late_news_of_an_old_restore_does_not_end_the_saving() {
+    const FOUNDERS: [&str; 3] = ["s0a", "s0b", "s0c"];
+    const ADDED: [&str; 3] = ["s1a", "s1b", "s1c"];
+    let [old, place] = [(); 2].map(|()| Place::folder());
+    succeeds(&mut old.backup(&Cluster::start(1), ""));
+    let mut cluster = Cluster::start(1);
+    succeeds(&mut old.restore_into(cluster.local.dir(), ""));
+    cluster.resize("add-shard");
+    cluster.move_slots("0-16383", 1);
+    sleep(Duration::from_secs(1));
+    FOUNDERS.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    let _following = place.follow(&cluster);
+    FOUNDERS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.wait_until(ClusterStatus::is_healthy);
+
+    // Now it has to ask the founders.
+    ADDED.into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
+    sleep(Duration::from_secs(4));
+    ADDED.into_iter().for_each(|id| cluster.fault(Fault::Resume, id));
+    assert_eq!(cluster.ask("s1a", &["SET seat ann"]), ok());
+    let written_ms = unix_ms();
+    eventually("a later save", || reach_ms(&place) > written_ms);
+}
