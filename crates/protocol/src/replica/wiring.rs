@@ -115,6 +115,7 @@ impl Replica {
             Message::Pong { sent_us, wall_us } => {
                 cx.on_pong(from, sent_us, wall_us);
                 self.group.leadership.on_pong(from, cx);
+                self.scheduler.iter_mut().for_each(|it| it.awaited.hear(from, Some(sent_us), cx));
             }
         }
     }

@@ -42,6 +42,7 @@ mod late_writes;
 mod load;
 mod moves;
 mod mutants;
+mod neighbours;
 mod offers;
 mod outdated_disks;
 mod packets;
