@@ -200,7 +200,9 @@ impl Context {
 
     /// Records the answer to the ping that was sent at `sent_us`.
     pub fn on_pong(&mut self, from: NodeId, sent_us: u64, wall_us: u64) {
-        self.distances.on_pong(from.shard, sent_us, self.now_us);
+        if self.distances.on_pong(from.shard, sent_us, self.now_us) {
+            self.send(from, Message::Ping(self.now_us));
+        }
         let is_awaited = self.measurements.on_pong(sent_us, self.now_us, &self.settings.timing);
         self.timing = self.measurements.timing(&self.settings.timing);
         if is_awaited && from.shard == self.me.shard {
