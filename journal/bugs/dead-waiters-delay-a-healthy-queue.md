@@ -1,6 +1,6 @@
 # The waiters of a failed shard delay a healthy shard's queue
 
-Status: open, for nodes that fall silent. It is fixed for those whose links close. Found by a model testing clients.
+Status: fixed. Found by a model testing clients.
 
 ## How it showed
 
@@ -12,14 +12,16 @@ An element wakes one waiter, and the leader gives that one's node 250 ms to say 
 
 ## Fix
 
-A node whose link has closed gets no such time, until it names a waiter again. A paused or cut-off node still costs 250 ms, once for each key, and only until its waiters are forgotten after 3 to 6 s.
+A node whose link has closed gets no such time, until it names a waiter again.
 
-A shorter wait was not built. A node says nothing until its pop has ended, so a slow commit would pass for silence, and waiters would be served out of order. Nodes would first have to acknowledge wake-ups, which needs a level.
+A node says nothing until its pop has ended, so a shorter wait would take a slow commit for silence. The leader therefore [pings](../../crates/protocol/src/delivery/probing.rs) the nodes of a woken waiter's shard, which every release answers at once.
+The waiters of one that has not answered within 35 ms and its round trip are passed over until it does, and keep their places. All other nodes are pinged then, so any number of silent ones cost that time twice at most.
 
 ## Test
 
-`testing/sim/tests/sim/blocking.rs`: `the_waiters_of_a_killed_shard_hold_up_nobody`, with the mutant `LostNodesGetPatience`. `the_waiters_of_a_silent_shard_hold_up_nobody` is expected to fail.
+`testing/sim/tests/sim/blocking.rs`: `the_waiters_of_a_killed_shard_hold_up_nobody`, `the_waiters_of_a_silent_shard_hold_up_nobody` and `the_waiters_of_a_node_that_stalls_keep_their_places`, each with a mutant.
 
 ## Cost
 
-A waiter that is woken within a second of its node's reconnection can lose its place in line.
+A waiter that is woken within a second of its node's reconnection can lose its place in line. One whose node stalls for over 35 ms can be overtaken meanwhile.
+While it wakes waiters, a leader has up to one ping in flight to each node with waiters.

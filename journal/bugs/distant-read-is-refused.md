@@ -20,7 +20,7 @@ A node [measures its distance](../../crates/protocol/src/time/distances.rs) to a
 
 ## Cost
 
-One ping a second to each replica of a suspected shard. After all of a shard's replicas have been paused, its deadlines are too long until the next ping.
+One ping a second to each replica of a suspected shard. After all of a shard's replicas have been paused, its deadlines are too long [until it next answers a request](stall-passes-for-distance.md).
 So [a write without a token gets no such time](pause-taken-for-distance-lets-a-write-land-late.md) from a leader.
 
 ## Attempts that failed

@@ -122,7 +122,7 @@ impl ReplyFormat {
             Ok(Answer::SentInFuture) => _ = out.error(&Error::SentInFuture),
             Ok(Answer::ScriptFailed(failure)) => self.write_script_failure(failure, out),
             Ok(Answer::Postponed(_) | Answer::Stale(_)) => unreachable!("such a transaction is tried again"),
-            Ok(Answer::Batch(_)) => unreachable!("each member has a reply of its own"),
+            Ok(Answer::Batch(_) | Answer::Partial(_)) => unreachable!("each unit has a reply of its own"),
             Err(refusal) => _ = out.error(refusal),
         }
     }

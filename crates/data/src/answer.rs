@@ -138,6 +138,7 @@ impl Answer {
             Self::Committed(outputs) => Output::size_bytes_of(outputs),
             Self::ScriptFailed(failure) => failure.size_bytes(),
             Self::Batch(answers) => answers.iter().map(|answer| OUTPUT_BYTES + answer.size_bytes()).sum(),
+            Self::Partial(partial) => partial.whole.size_bytes(),
             Self::Stale(snapshots) => snapshots.iter().map(Snapshot::size_bytes).sum(),
             _ => 0,
         }

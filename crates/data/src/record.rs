@@ -99,6 +99,18 @@ pub enum Answer {
     Stale(Box<[Snapshot]>),
     /// The answers of the first members of a batch. The others have changed nothing, not even their tokens.
     Batch(Box<[Answer]>),
+    /// Some of a pipeline's units have taken effect, and the others never will. Only a delegate says this, to its own sessions.
+    #[serde(skip)]
+    Partial(Box<PartialAnswer>),
+}
+
+/// The answer to a [loose](crate::Sharing::Loose) transaction of which some parts were withdrawn.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct PartialAnswer {
+    /// What it would have been otherwise. That holds for each unit without a withdrawn step.
+    pub whole: Answer,
+    /// The positions of the withdrawn steps, or in a batch the indexes of their members. They are sorted.
+    pub withdrawn: Vec<u32>,
 }
 
 /// Some of a shard's records, as they were at a stale transaction's place in the order.

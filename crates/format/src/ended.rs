@@ -31,6 +31,11 @@ impl Ended<'_> {
         postcard::from_bytes(self.outcome).expect("it was encoded here")
     }
 
+    /// Whether this shard had withdrawn its part. A byte then follows the outcome.
+    pub fn is_withdrawn(self) -> bool {
+        !postcard::take_from_bytes::<Outcome>(self.outcome).expect("it was encoded here").1.is_empty()
+    }
+
     /// The other destinations, until all are known to have committed the transaction's end.
     pub fn others(self) -> impl ExactSizeIterator<Item = ShardId> {
         self.others.iter().copied().map(ShardId::from_le_bytes)
@@ -152,6 +157,11 @@ impl EndedTxns {
     /// Adds a transaction, which must not have ended before.
     pub fn insert(&mut self, id: TxnId, outcome: &Outcome, others: impl Iterator<Item = ShardId>) {
         self.insert_with(id, |bytes| encode(outcome, bytes), others);
+    }
+
+    /// The same for one whose part this shard [had withdrawn](Ended::is_withdrawn).
+    pub fn insert_withdrawn(&mut self, id: TxnId, outcome: &Outcome, others: impl Iterator<Item = ShardId>) {
+        self.insert_with(id, |bytes| encode(&(outcome, true), bytes), others);
     }
 
     fn insert_with(

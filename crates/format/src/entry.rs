@@ -34,10 +34,10 @@ pub enum Entry {
         /// The shard's time.
         window: TokenWindow,
     },
-    /// A script that has had no vote gets the steps of a later run; see `scripts`.
+    /// A script that has had no vote gets the steps of a later run; see `scripts`. Or a part is withdrawn; see `withdrawing`.
     Amend(TxnId, Packed),
     /// The transaction is decided, but by a vote from the other side of an unsafe recovery, which this shard's data
-    /// contradicts. It changes nothing here.
+    /// contradicts. Or its part was withdrawn. It changes nothing here.
     Skip(TxnId, Arc<Decision>),
     /// A transaction that has had no vote which can count gets this time of the shard, in milliseconds; see `dating`.
     Date(TxnId, u64),

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use skein_data::{Blob, Cost, Key, Part, Record, ShardId, Transaction, Warm, Write};
+use skein_data::{Blob, Cost, Key, Part, Record, ShardId, Sharing, Transaction, Verdict, Warm, Write};
 
 use crate::{Index, Prefetched};
 
@@ -13,6 +13,7 @@ use crate::{Index, Prefetched};
 #[derive(Clone, Debug)]
 pub struct PreparedPart {
     part: Part,
+    note: Option<Note>,
     packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
     flushes: bool,
@@ -33,6 +34,15 @@ pub struct PreparedPart {
     fetched: OnceLock<Prefetched>,
 }
 
+/// From level 3, this may follow a part in its encoding. It is a stored format: add variants only at the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Note {
+    /// The transaction is shared by the units of a pipeline.
+    Shared(Sharing),
+    /// The part, which is now empty, has been withdrawn after this vote.
+    Withdrawn(Box<Verdict>),
+}
+
 /// The parts that a run of a script has left for the other shards. A later run may replace it only if it leaves the same.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OtherParts {
@@ -43,10 +53,13 @@ pub struct OtherParts {
 }
 
 impl OtherParts {
-    /// Whether they are `parts`.
+    /// Whether they are `parts`, whatever their notes.
     pub fn are(&self, parts: impl IntoIterator<Item = (ShardId, Part)>) -> bool {
-        let packed = parts.into_iter().map(|(shard, part)| (shard, Packed::new(&part)));
-        packed.eq(self.parts.iter().cloned())
+        let mut own = self.parts.iter();
+        let is_next = |(shard, part): (ShardId, Part)| {
+            own.next().is_some_and(|(it, packed)| *it == shard && packed.0.starts_with(&Packed::new(&part).0))
+        };
+        parts.into_iter().all(is_next) && own.next().is_none()
     }
 
     /// Roughly the memory that they take.
@@ -72,7 +85,7 @@ pub struct Packed(Blob);
 
 #[expect(clippy::len_without_is_empty, reason = "no encoding is empty")]
 impl Packed {
-    fn new(part: &Part) -> Self {
+    fn new(part: &impl Serialize) -> Self {
         Self(match postcard::to_slice(part, &mut [0; 1024]) {
             Ok(bytes) => Blob::new(bytes),
             Err(_) => postcard::to_stdvec(part).expect("a part can be encoded").into(),
@@ -92,6 +105,11 @@ impl Packed {
     /// The part.
     pub fn unpack(&self) -> Part {
         postcard::from_bytes(&self.0).expect("a checksummed block holds whole parts")
+    }
+
+    /// Whether its shard has [withdrawn](PreparedPart::withdrawn) it.
+    pub fn is_withdrawn(&self) -> bool {
+        PreparedPart::from(self).withdrawn_vote().is_some()
     }
 }
 
@@ -129,6 +147,7 @@ impl PreparedPart {
         Self {
             flushes: part.flushes(),
             part,
+            note: None,
             packed,
             is_sparse: false,
             is_urgent: false,
@@ -140,9 +159,43 @@ impl PreparedPart {
         }
     }
 
+    fn decode(packed: Packed) -> postcard::Result<Self> {
+        let (part, rest) = postcard::take_from_bytes(&packed.0)?;
+        let note = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
+        Ok(Self { note, ..Self::new(part, packed.into()) })
+    }
+
+    /// What takes the place of a [loose](Sharing::Loose) part that its shard withdraws after it has voted `verdict`.
+    pub fn withdrawn(verdict: Verdict) -> Self {
+        Self { note: Some(Note::Withdrawn(verdict.into())), ..Part::default().into() }
+    }
+
+    /// That verdict.
+    pub fn withdrawn_vote(&self) -> Option<&Verdict> {
+        if let Some(Note::Withdrawn(verdict)) = &self.note { Some(verdict) } else { None }
+    }
+
+    /// Says how the units of a pipeline share its transaction, if they do. That needs level 3.
+    pub fn set_sharing(&mut self, sharing: Option<Sharing>) {
+        (self.note, self.packed) = (sharing.map(Note::Shared), OnceLock::new());
+    }
+
+    /// See [`set_sharing`](Self::set_sharing).
+    #[inline]
+    pub fn sharing(&self) -> Option<Sharing> {
+        if let Some(Note::Shared(sharing)) = self.note { Some(sharing) } else { None }
+    }
+
+    /// Whether its shard may withdraw it.
+    #[inline]
+    pub fn is_loose(&self) -> bool {
+        self.sharing() == Some(Sharing::Loose)
+    }
+
     /// The same request with the steps from a later run of its scripts.
     pub fn with_steps_of(&self, part: Part) -> Self {
         Self {
+            note: self.note.clone(),
             is_sparse: self.is_sparse,
             program: self.program.clone(),
             announced: self.announced,
@@ -167,7 +220,10 @@ impl PreparedPart {
 
     /// Its encoding.
     pub fn packed(&self) -> &Packed {
-        self.packed.get_or_init(|| Packed::new(&self.part))
+        self.packed.get_or_init(|| match &self.note {
+            None => Packed::new(&self.part),
+            Some(note) => Packed::new(&(&self.part, note)),
+        })
     }
 }
 
@@ -179,7 +235,7 @@ impl From<Part> for PreparedPart {
 
 impl From<&Packed> for PreparedPart {
     fn from(packed: &Packed) -> Self {
-        Self::new(packed.unpack(), packed.clone().into())
+        Self::decode(packed.clone()).expect("a checksummed block holds whole parts")
     }
 }
 
@@ -216,16 +272,8 @@ impl<'de> Deserialize<'de> for PreparedPart {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (is_sparse, is_urgent, program, others, decider, announced, packed) =
             <(bool, bool, _, _, _, _, Packed)>::deserialize(deserializer)?;
-        let part = postcard::from_bytes(&packed.0).map_err(de::Error::custom)?;
-        Ok(Self {
-            is_sparse,
-            is_urgent,
-            program,
-            others,
-            decider,
-            announced,
-            ..Self::new(part, packed.into())
-        })
+        let part = Self::decode(packed).map_err(de::Error::custom)?;
+        Ok(Self { is_sparse, is_urgent, program, others, decider, announced, ..part })
     }
 }
 
@@ -234,6 +282,22 @@ mod tests {
     use skein_data::{Op, Step};
 
     use super::*;
+
+    #[test]
+    fn notes_keep_their_encoding() {
+        let shared = |sharing| {
+            let mut part = PreparedPart::from(Part::default());
+            part.set_sharing(sharing);
+            assert_eq!(PreparedPart::from(part.packed()).sharing(), sharing);
+            part.packed().bytes()[4..].to_vec()
+        };
+        assert_eq!(
+            [None, Some(Sharing::Tied), Some(Sharing::Loose)].map(shared),
+            [&[][..], &[0, 0], &[0, 1]]
+        );
+        let withdrawn = PreparedPart::withdrawn(Verdict::Yes(Vec::new()));
+        assert!(withdrawn.packed().is_withdrawn() && withdrawn.packed().bytes() == [0, 0, 0, 0, 1, 0, 0]);
+    }
 
     #[test]
     fn a_run_of_steps_on_a_long_key_is_encoded_with_one_copy_of_it() {

@@ -174,8 +174,12 @@ impl TxnTable {
                 }
                 Entry::Skip(id, decision) => {
                     let proposed = self.open.remove(&id).expect("only what was proposed is skipped");
-                    self.end_decided(id, &proposed, decision);
-                    skipped.push((id, proposed.destinations));
+                    if proposed.part.is_withdrawn() {
+                        self.end_withdrawn(id, proposed, decision);
+                    } else {
+                        self.end_decided(id, &proposed, decision);
+                        skipped.push((id, proposed.destinations));
+                    }
                 }
                 Entry::Published(messages) => published.extend(messages),
                 Entry::Slots(state) => self.shard_state = state,
@@ -201,6 +205,12 @@ impl TxnTable {
     fn end_decided(&mut self, id: TxnId, proposed: &Proposed, decision: Arc<Decision>) {
         self.highest = self.highest.max(decision.timestamp.counter);
         self.end(id, &Outcome::Decided(decision), &proposed.destinations, proposed.timestamp.shard);
+    }
+
+    fn end_withdrawn(&mut self, id: TxnId, proposed: Proposed, decision: Arc<Decision>) {
+        self.highest = self.highest.max(decision.timestamp.counter);
+        let others = proposed.destinations.into_iter().filter(|&other| other != proposed.timestamp.shard);
+        self.ended.insert_withdrawn(id, &Outcome::Decided(decision), others);
     }
 
     fn end(&mut self, id: TxnId, outcome: &Outcome, destinations: &[ShardId], own: ShardId) {

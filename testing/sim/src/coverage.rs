@@ -128,7 +128,7 @@ impl Observation {
             Ok(Answer::Rejected(Rejection::Failed { .. })) => Self::Failed,
             Ok(Answer::ScriptFailed(_)) => Self::ScriptFailed,
             Ok(Answer::Stale(_)) => Self::ScriptStale,
-            Ok(Answer::Batch(_)) => Self::BatchAnswered,
+            Ok(Answer::Batch(_) | Answer::Partial(_)) => Self::BatchAnswered,
             Ok(Answer::TokenMisused) => Self::TokenMisused,
             Ok(Answer::TokenExpired) => Self::TokenExpired,
             Ok(Answer::SentInFuture) => Self::SentInFuture,

@@ -10,6 +10,7 @@ mod pipeline;
 mod reading;
 mod reporting;
 mod scripts;
+mod sharing;
 mod subscribed;
 mod waiting;
 mod warming;

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Answer, Rejection, Warm};
+use skein_data::{Answer, PartialAnswer, Rejection, Warm};
 
 use super::Request;
 use super::blocked::{Blocked, Unanswered};
@@ -20,6 +20,7 @@ use crate::error::Error;
 use crate::family::channels::Effect;
 use crate::interpreter::Work;
 use crate::limits::MAX_MERGED_COMMANDS;
+use crate::plan::Plan;
 use crate::reply::{Outputs, ReplyFormat, Shape, take_before};
 use crate::resp::{Buffer, Protocol, Writer};
 use crate::subscribers::Subscriber;
@@ -37,6 +38,8 @@ struct Entry {
     size_bytes: usize,
     /// Nothing after this entry may share its transaction, because that has been tried and has failed.
     is_last: bool,
+    /// It has had no effect, although its transaction has.
+    is_withdrawn: bool,
     delay: Delay,
     stamp_us: u64,
 }
@@ -97,6 +100,12 @@ impl Pipeline {
 
     pub fn runs_a_block(&self) -> bool {
         self.running > 0 && matches!(self.queue[0].work, Work::Run(_, ReplyFormat::Block(_)))
+    }
+
+    /// Those of the units that share the running transaction.
+    pub fn running_plans(&self) -> impl Iterator<Item = &Plan> {
+        let running = self.queue.iter().take(self.running);
+        running.filter_map(|entry| if let Work::Run(plan, _) = &entry.work { Some(&**plan) } else { None })
     }
 
     /// The format of the reply that is awaited first.
@@ -160,6 +169,7 @@ impl Pipeline {
             protocol,
             size_bytes,
             is_last: false,
+            is_withdrawn: false,
             delay: Delay::default(),
             stamp_us,
         });
@@ -321,6 +331,11 @@ impl Pipeline {
             return;
         }
         match answer {
+            Ok(Answer::Partial(partial)) => {
+                self.mark_withdrawn(entries, partial);
+                self.running = entries;
+                self.complete(&Ok(partial.whole.clone()), output);
+            }
             Ok(answer @ Answer::Committed(outputs)) if entries > 1 => {
                 self.window.on_answered(answer.size_bytes());
                 self.answer_merged(entries, outputs, output);
@@ -388,6 +403,16 @@ impl Pipeline {
         topology.write(node, &mut entry.writer(output));
     }
 
+    /// Has the units that a shard has withdrawn be answered with a refusal, whatever their outputs.
+    fn mark_withdrawn(&mut self, entries: usize, PartialAnswer { whole, withdrawn }: &PartialAnswer) {
+        let (mut withdrawn, mut end) = (&withdrawn[..], 0);
+        for entry in self.queue.iter_mut().take(entries).filter(|entry| matches!(entry.work, Work::Run(..))) {
+            end += if matches!(whole, Answer::Batch(_)) { 1 } else { entry.steps() };
+            let own = withdrawn.partition_point(|&place| place < end);
+            (entry.is_withdrawn, withdrawn) = (own > 0, &withdrawn[own..]);
+        }
+    }
+
     /// The entry whose steps include `position` of the merged transaction.
     fn entry_at(&self, position: u32) -> usize {
         let mut end = 0;
@@ -416,15 +441,21 @@ impl Pipeline {
                 output.tail().extend_from_slice(text);
                 self.pop();
             }
-            self.answer_first(&Ok(answer.clone()), output);
+            let answer = if self.queue[0].is_withdrawn { Err(withdrawal()) } else { Ok(answer.clone()) };
+            self.answer_first(&answer, output);
         }
     }
 
     fn answer_merged(&mut self, entries: usize, mut outputs: Outputs, output: &mut Buffer) {
         let mut start = 0;
         for _ in 0..entries {
+            let own = take_before(&mut outputs, start + self.queue[0].steps());
+            if self.queue[0].is_withdrawn {
+                start += self.queue[0].steps();
+                self.answer_first(&Err(withdrawal()), output);
+                continue;
+            }
             let entry = self.pop();
-            let own = take_before(&mut outputs, start + entry.steps());
             if let Work::Run(_, ReplyFormat::Command(Shape::Watch(keys))) = &entry.work {
                 self.watches.note(keys, own, self.watch_sent_us);
             }
@@ -436,4 +467,8 @@ impl Pipeline {
             start += entry.steps();
         }
     }
+}
+
+fn withdrawal() -> Error {
+    Error::Refused("the shard of a neighbouring command in its pipeline has failed".into())
 }

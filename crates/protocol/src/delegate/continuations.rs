@@ -197,9 +197,11 @@ impl Delegate {
             RetryReason::Guesses(_) => unreachable!("no request has steps that guess"),
             RetryReason::OutputQuotas(quotas) => {
                 for ((_, part), output_quota_bytes) in job.parts.iter_mut().zip(quotas) {
+                    let sharing = part.sharing();
                     *part = Arc::new(
                         Part { output_quota_bytes: Some(output_quota_bytes), ..Part::clone(part) }.into(),
                     );
+                    Arc::make_mut(part).set_sharing(sharing);
                 }
                 self.resume(job);
             }

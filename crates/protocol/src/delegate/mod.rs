@@ -9,6 +9,7 @@
 
 mod continuations;
 mod direct;
+mod fates;
 mod hot_keys;
 mod outcomes;
 mod quotas;
@@ -40,8 +41,8 @@ use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::routing::Directory;
 use crate::time::{Backoff, most_urgent};
 use crate::{
-    Effect, Mark, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket, TimeLimit, TxnId,
-    WaitReason,
+    Decision, Effect, Mark, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket, TimeLimit,
+    TxnId, WaitReason,
 };
 
 /// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
@@ -148,7 +149,10 @@ struct Attempt {
     /// The sizes of verdicts that another attempt must announce, by shard.
     large_replies: Vec<(ShardId, u32)>,
     /// For a read of several shards, the verdict of each part whose shard has replied. Empty until any has.
+    /// A loose transaction has its [`fates`] here.
     replies: Vec<Option<Verdict>>,
+    /// Set while a loose transaction waits only for those.
+    decision: Option<Arc<Decision>>,
     /// The read is known to be decided, so a reply that is long overdue was lost.
     is_decided: bool,
 }
@@ -330,6 +334,7 @@ impl Attempt {
             too_large_for: None,
             large_replies: Vec::new(),
             replies: Vec::new(),
+            decision: None,
             is_decided: false,
         })
     }
@@ -508,7 +513,7 @@ impl Delegate {
                 attempt.job.shards().for_each(|shard| directory.need(shard, cx));
             }
             let leaders = || attempt.job.shards().map(|shard| directory.leader(shard));
-            let has_failed = |shard| directory.has_failed(shard, cx);
+            let has_failed = |shard| attempt.job.gives_up_on(shard, directory, cx);
             let is_hopeless = cx.is_past(attempt.job.arrived_us + cx.timing.refuse_us, attempt.job.shards())
                 || attempt.stranded && attempt.job.shards().any(has_failed);
             if !attempt.job.writes && leaders().any(|leader| cx.is_reply_arriving(leader, id)) {

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use skein_data::{Answer, KeySource, Part, SlotRange, Transaction};
+use skein_data::{Answer, KeySource, Part, Sharing, SlotRange, Transaction};
 
 use super::continuations::Requester;
 use super::quotas::Footprint;
@@ -30,10 +30,10 @@ impl Delegate {
             return;
         }
         cx.count_steps(self.sent.len());
-        let lost = self
-            .sent
-            .iter()
-            .filter(|(_, it)| it.job.writes && it.job.shards().all(|shard| cx.is_removed(shard)));
+        let lost = self.sent.iter().filter(|(_, it)| {
+            (it.job.writes && it.job.shards().all(|shard| cx.is_removed(shard)))
+                || it.job.shards().any(|shard| cx.is_removed(shard) && it.awaits_fate(shard))
+        });
         let mut lost = Vec::from_iter(lost.filter_map(|(&sequence, attempt)| match attempt.job.requester {
             Requester::Client(ticket) => Some((sequence, ticket)),
             _ => None,
@@ -81,8 +81,11 @@ impl Delegate {
         transaction.fail_if_two_clocks(&cx.settings.slots);
         let parts = transaction.split(&cx.settings.slots);
         let (is_sparse, is_urgent) = (job.footprint.is_sparse, job.is_urgent());
+        // The move may have parted the keys of a unit.
+        let sharing = job.parts[0].1.sharing().filter(|_| parts.len() > 1).and(Some(Sharing::Tied));
         let prepare = |part| {
             let mut part = PreparedPart::from(part);
+            part.set_sharing(sharing);
             (part.is_sparse, part.is_urgent) = (is_sparse, is_urgent);
             Arc::new(part)
         };

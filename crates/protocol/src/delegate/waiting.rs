@@ -78,6 +78,15 @@ impl Job {
     fn is_overdue(&self, cx: &Context) -> bool {
         cx.is_past(self.deadline_us, self.shards())
     }
+
+    /// Whether it should wait no longer for a failover of `shard`. A leader's last message may have crossed the request. It is then
+    /// suspected only after the resend, although it has been silent all along.
+    pub(super) fn gives_up_on(&self, shard: ShardId, directory: &Directory, cx: &Context) -> bool {
+        let (failover_us, retry_us) = (cx.timing.failover_us(), cx.timing.retry_us);
+        directory.has_failed(shard, cx)
+            || (cx.now_us - self.arrived_us > failover_us + 2 * retry_us
+                && directory.suspected_us(shard, cx).is_some_and(|us| us + retry_us > failover_us))
+    }
 }
 
 impl Delegate {
@@ -93,7 +102,7 @@ impl Delegate {
             }
             Ok(_) if job.left_us(cx) == Some(0) => self.reply(job, Err(Refusal::Late), cx),
             Ok(hot_keys) => self.attempt(job, hot_keys, directory, cx),
-            Err(wait) if job.is_overdue(cx) || self.should_fail_fast(&wait, directory, cx) => {
+            Err(wait) if job.is_overdue(cx) || self.should_fail_fast(&job, &wait, directory, cx) => {
                 self.refuse(job, wait.refusal(), cx)
             }
             Err(wait @ (Wait::Key(_) | Wait::Shard(_))) => self.queues.push(wait, job, cx),
@@ -162,11 +171,11 @@ impl Delegate {
     }
 
     /// Whether a request should be refused at once, and not wait for its deadline.
-    fn should_fail_fast(&self, wait: &Wait, directory: &Directory, cx: &Context) -> bool {
+    fn should_fail_fast(&self, job: &Job, wait: &Wait, directory: &Directory, cx: &Context) -> bool {
         let most = cx.settings.limits.held;
         match wait {
             Wait::Recovery => cx.now_us > cx.timing.refuse_us,
-            Wait::Failover(shard) => directory.has_failed(*shard, cx),
+            Wait::Failover(shard) => job.gives_up_on(*shard, directory, cx),
             Wait::Backoff | Wait::Turn | Wait::Refusal => false,
             Wait::Disk(_) => true,
             Wait::Bytes => self.held.len() >= most,

@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::time::{Backoff, most_urgent};
 use crate::{Destinations, Evidence, Mark, NodeId, Notice, Request, TxnId};
 use skein_data::ShardId;
+use skein_multicast::Phase;
 
 /// The most transactions that one sweep abandons as overdue. Those behind a hot key all fall overdue together.
 const OVERDUE_PER_SWEEP: usize = 512;
@@ -70,7 +71,7 @@ impl Scheduler {
 
     pub(super) fn query_overdue(&mut self, env: &mut Env) {
         let (now_us, refuse_us) = (env.cx.now_us, env.cx.timing.refuse_us);
-        let (mut due, mut to_abandon) = (Vec::new(), Vec::new());
+        let (mut due, mut to_abandon, mut to_withdraw) = (Vec::new(), Vec::new(), Vec::new());
         env.cx.count_steps(self.open.len());
         // While all shards answer, no timer of a younger one is due.
         let young_us =
@@ -79,25 +80,45 @@ impl Scheduler {
             if open.outcome().is_none() {
                 open.others().for_each(|shard| env.directory.need(shard, env.cx));
             }
+            // A young one may bring the first news that its shard is back.
+            let lacks_a_shard = now_us - open.timers.opened_us > env.cx.timing.failover_us()
+                && open.others().any(|shard| env.directory.has_failed(shard, env.cx));
+            if lacks_a_shard && open.may_be_withdrawn() {
+                to_withdraw.push(id);
+            }
+            let is_hopeless =
+                lacks_a_shard && open.others().any(|shard| env.directory.is_down(shard, env.cx));
             // The throttle lets a large part vote only once the followers have it. An abandon entry would commit no sooner.
             let is_replicating = || open.index() > env.group.commit() && self.throttle.holds(id);
             // A write without a token gets no time for a distance, which may be a pause that was taken for one.
             let distant = || open.others().filter(|_| open.limit.is_none());
-            let is_overdue =
-                || open.may_be_abandoned() && env.cx.is_past(open.timers.counted_us + refuse_us, distant());
+            let is_overdue = || {
+                open.may_be_abandoned()
+                    && (is_hopeless || env.cx.is_past(open.timers.counted_us + refuse_us, distant()))
+            };
             // On slow disks, abandoning those that wait at a key would not free it: each keeps its place for another save, and the
             // next is overdue by then. Its client may give up meanwhile, so reads must not show that it has had no effect.
             // One that votes late has not asked for its turn yet, and so has no blocker.
-            let mut keeps_its_place = || {
+            let waits_for_own_disks = || {
                 open.index() > env.group.commit()
                     && open.program.is_none()
                     && (self.conflicts.waits_for(open.lock).is_some()
                         || self.conflicts.votes_late(open.lock, now_us))
-                    && self.conflicts.keep_reads_behind(open.lock)
+            };
+            // Nor does a pipeline lose by its late vote, as long as its other shards are only slow.
+            let waits_for_other_disks = || {
+                open.part.sharing().is_some()
+                    && open.program.is_none()
+                    && matches!(open.progress.phase(), Phase::Tentative(_))
+                    && open.others().all(|shard| env.directory.suspected_us(shard, env.cx).is_none())
             };
             if to_abandon.len() == OVERDUE_PER_SWEEP {
                 break;
-            } else if is_overdue() && !is_replicating() && !keeps_its_place() {
+            } else if is_overdue()
+                && !is_replicating()
+                && !((waits_for_own_disks() || waits_for_other_disks())
+                    && self.conflicts.keep_reads_behind(open.lock))
+            {
                 to_abandon.push(id);
             } else if open.progress.is_final() && self.conflicts.waits_for(open.lock).is_some() {
                 // It needs nothing from the others until its turn comes.
@@ -115,6 +136,7 @@ impl Scheduler {
             self.query_status(id, env);
         }
         to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, env));
+        to_withdraw.into_iter().for_each(|id| self.withdraw(id, env));
     }
 
     pub(super) fn has_record(&self, id: TxnId, env: &Env) -> bool {

@@ -10,6 +10,7 @@ use std::ops::{Range, RangeInclusive};
 use skein_data::{Blob, Key, Map, Offer, Space, StreamId, Value, View, WaiterId, Want, Write, slot_of};
 
 use super::Scheduler;
+use super::probing::Probes;
 use crate::context::Context;
 use crate::waiters::RENEWAL_US;
 use crate::{NodeId, Notice, Wait};
@@ -40,6 +41,9 @@ pub(crate) struct AwaitedKeys {
     woken: VecDeque<(u64, Blob, Who)>,
     /// The nodes whose links have closed since they last named a waiter. They get no patience.
     lost: BTreeSet<NodeId>,
+    probes: Probes,
+    /// The nodes that have not answered a ping, each with the keys at which its waiters are passed over. They keep their places.
+    silent: BTreeMap<NodeId, BTreeSet<Blob>>,
     /// What the lines take.
     bytes: usize,
     /// Those that have found no room, and when they are woken.
@@ -127,6 +131,26 @@ impl Line {
         });
     }
 
+    /// From now on no element is kept for a waiter of `node`.
+    fn pass_over(&mut self, node: NodeId, cx: &mut Context) {
+        cx.count_steps(self.waiters.len());
+        for (_, waiter) in self.waiters.iter().filter(|(who, _)| who.0 == node) {
+            self.asleep.remove(&waiter.place);
+            self.awake.remove(&waiter.place);
+        }
+    }
+
+    /// Undoes that for those who have not been woken.
+    fn take_back(&mut self, node: NodeId, cx: &mut Context) {
+        cx.count_steps(self.waiters.len());
+        for (&who, waiter) in self.waiters.iter().filter(|(who, it)| who.0 == node && it.due_us.is_none()) {
+            self.asleep.insert(waiter.place.clone(), who);
+            if let Want::NewTo(group) = &waiter.place.0 {
+                self.groups.entry(group.clone()).or_default();
+            }
+        }
+    }
+
     fn ask_for_look(&mut self, key: &Blob, to_look_at: &mut VecDeque<Blob>) {
         if !std::mem::replace(&mut self.needs_look, true) {
             to_look_at.push_back(key.clone());
@@ -168,6 +192,8 @@ impl AwaitedKeys {
     pub fn on_waits(&mut self, from: NodeId, waits: Vec<Wait>, cx: &mut Context) {
         cx.count_steps(waits.len());
         self.lost.remove(&from);
+        self.hear(from, None, cx);
+        self.probes.meet(from, cx);
         let (mut strays, is_probe) = (Vec::new(), waits.is_empty());
         for Wait { waiter, key, mut want } in waits {
             // Its node has missed the news of a move. An attempt will find the new owner.
@@ -205,6 +231,37 @@ impl AwaitedKeys {
         }
     }
 
+    /// Takes a sign of life, which may answer the ping of `sent_us`.
+    pub fn hear(&mut self, node: NodeId, sent_us: Option<u64>, cx: &mut Context) {
+        self.probes.hear(node, sent_us, cx);
+        for key in self.silent.remove(&node).unwrap_or_default() {
+            if let Some(line) = self.lines.get_mut(&key) {
+                line.take_back(node, cx);
+                line.ask_for_look(&key, &mut self.to_look_at);
+            }
+        }
+    }
+
+    fn pass_over(&mut self, node: NodeId, key: &Blob, cx: &mut Context) {
+        if self.silent.entry(node).or_default().insert(key.clone())
+            && let Some(line) = self.lines.get_mut(key)
+        {
+            line.pass_over(node, cx);
+            line.ask_for_look(key, &mut self.to_look_at);
+        }
+    }
+
+    fn pass_over_silent(&mut self, cx: &mut Context) {
+        while let Some(node) = self.probes.poll_silent(cx) {
+            self.silent.entry(node).or_default();
+            cx.count_steps(self.woken.len());
+            let own = self.woken.iter().filter(|(.., who)| who.0 == node);
+            Vec::from_iter(own.map(|(_, key, _)| key.clone()))
+                .iter()
+                .for_each(|key| self.pass_over(node, key, cx));
+        }
+    }
+
     pub fn on_lost(&mut self, node: NodeId) {
         self.lost.insert(node);
     }
@@ -236,7 +293,7 @@ impl AwaitedKeys {
         let polls = (!self.turned_away.is_empty()).then_some(self.poll_us);
         let looks = (!self.to_look_at.is_empty()).then_some(self.looked_us + 1);
         let dues = self.woken.front().map(|(due_us, ..)| *due_us).into_iter().chain(polls).chain(looks);
-        dues.min().filter(|_| !self.lines.is_empty()).unwrap_or(u64::MAX)
+        dues.chain(self.probes.wake_us()).min().filter(|_| !self.lines.is_empty()).unwrap_or(u64::MAX)
     }
 
     fn drop_silent(&mut self, cx: &mut Context) {
@@ -267,6 +324,8 @@ impl AwaitedKeys {
 
     fn wake(&mut self, data: &impl View, cx: &mut Context) {
         self.drop_silent(cx);
+        self.pass_over_silent(cx);
+        let mut in_vain = Vec::new();
         let mut notices = BTreeMap::<NodeId, Vec<WaiterId>>::new();
         if cx.now_us >= self.poll_us {
             self.poll_us = cx.now_us + RENEWAL_US;
@@ -300,8 +359,11 @@ impl AwaitedKeys {
                     self.woken.push_back((*waiter.due_us.insert(cx.now_us + PATIENCE_US), key.clone(), who));
                 }
                 notices.entry(who.0).or_default().push(who.1);
+                in_vain.extend(self.silent.contains_key(&who.0).then(|| (who.0, key.clone())));
             }
         }
+        in_vain.into_iter().for_each(|(node, key)| self.pass_over(node, &key, cx));
+        notices.keys().for_each(|&node| self.probes.ping_around(node, cx));
         notices.into_iter().for_each(|(node, woken)| cx.send(node, Notice::Ready(woken)));
     }
 }

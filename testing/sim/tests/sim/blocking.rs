@@ -192,7 +192,10 @@ fn push_reaches_the_waiter_behind_a_failed_shard(links_close: bool) -> TestResul
             stage.cluster.world.hint_lost(node("s0a")?, node(name)?, 1_000);
         }
     }
-    stage.push_reaches(alive, 0)
+    let pushed_us = stage.cluster.world.now_us();
+    stage.push_reaches(alive, 0)?;
+    let took_us = stage.sessions.replies(alive)[0].at_us - pushed_us;
+    ensure(!links_close || took_us < 25_000, took_us)
 }
 
 #[test]
@@ -201,9 +204,19 @@ fn the_waiters_of_a_killed_shard_hold_up_nobody() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "the job is late")]
-fn the_waiters_of_a_silent_shard_hold_up_nobody() {
-    push_reaches_the_waiter_behind_a_failed_shard(false).expect("the job is late");
+fn the_waiters_of_a_silent_shard_hold_up_nobody() -> TestResult {
+    push_reaches_the_waiter_behind_a_failed_shard(false)
+}
+
+#[test]
+fn the_waiters_of_a_node_that_stalls_keep_their_places() -> TestResult {
+    let mut stage = Stage::new()?;
+    let stalled = [stage.send("s2b", "BLPOP b 0")?, stage.send("s2b", "BLPOP b 0")?];
+    let others = [stage.send("s1b", "BLPOP b 0")?, stage.send("s1b", "BLPOP b 0")?];
+    stage.cluster.world.pause(node("s2b")?, 100_000);
+    stage.push_reaches(others[0], 0)?;
+    stage.run(100)?;
+    [stalled[0], stalled[1], others[1]].into_iter().try_for_each(|worker| stage.push_reaches(worker, 0))
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! A write is sent only to a shard that is known to have a leader, so that it can be refused otherwise.
 
+use skein_data::{Key, Token, TokenUse};
 use skein_protocol::Refusal;
+use skein_sim::world::Device;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -99,4 +101,53 @@ fn only_the_first_write_after_a_silence_pays_a_round_trip() -> TestResult {
         assert_eq!(cluster.committed_after_us(ticket)?, delays * DELAY_US);
     }
     Ok(())
+}
+
+/// A stall of all links between two shards looks like distance at first.
+#[test]
+fn a_stall_before_a_failure_delays_no_refusal() -> TestResult {
+    let (failing, requests) = (["s0a", "s0b", "s0c"], ["get x0", "get x0, get x1", "set x0 a, set x1 a"]);
+    for (stall, calm) in [(0, 0), (200, 0), (200, 3), (200, 20), (200, 1_200)] {
+        for (steps, has_token) in
+            requests.map(|steps| (steps, false)).into_iter().chain([(requests[2], true)])
+        {
+            let mut cluster = TestCluster::new(settings(2))?;
+            cluster.run(1_000 * DELAY_US)?;
+            let nodes = failing.map(node).into_iter().collect::<TestResult<Vec<_>>>()?;
+            nodes.iter().for_each(|&node| cluster.world.pause(node, stall * DELAY_US));
+            cluster.call("s1a", "set x0 a, set x1 a")?;
+            cluster.run(calm * DELAY_US)?;
+            nodes.iter().for_each(|&node| cluster.world.crash(node, 0));
+            let token = has_token.then(|| token(&cluster)).transpose()?;
+            let ticket = cluster.ask_under(token, "s1a", steps)?;
+            cluster.run(500 * DELAY_US)?;
+            let reply = cluster.world.reply(ticket);
+            ensure(reply == Some(&Err(Refusal::Unreachable(0))), (stall, calm, steps, has_token, reply))?;
+        }
+    }
+    Ok(())
+}
+
+fn token(cluster: &TestCluster) -> TestResult<Token> {
+    Ok(Token {
+        key: Key::token(cluster.key("token1")?.name),
+        sent_ms: None,
+        purpose: TokenUse::Once { fingerprint: 1 },
+    })
+}
+
+/// Here the shard that has stalled goes on answering, and only its disks hang.
+#[test]
+fn a_stall_lengthens_no_deadline() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.run(1_000 * DELAY_US)?;
+    let nodes = ["s0a", "s0b", "s0c"].map(node).into_iter().collect::<TestResult<Vec<_>>>()?;
+    nodes.iter().for_each(|&node| cluster.world.pause(node, 250 * DELAY_US));
+    cluster.call("s1a", "set x0 a, set x1 a")?;
+    cluster.run(20 * DELAY_US)?;
+    nodes.iter().for_each(|&node| cluster.world.stall(node, Device::Log, 10_000 * DELAY_US));
+    let ticket = cluster.ask("s1a", "get x0, get x1")?;
+    cluster.run(800 * DELAY_US)?;
+    let reply = cluster.world.reply(ticket);
+    ensure(matches!(reply, Some(Err(_))), reply)
 }
