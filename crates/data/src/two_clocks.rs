@@ -17,8 +17,13 @@ impl Transaction {
     /// Turns such a block without scripts into one that only fails. It is still sent, because its token may have saved another answer.
     pub fn fail_if_two_clocks(&mut self, slots: &SlotMap) {
         if let Some(step) = self.second_clock(slots) {
-            let key = Key::data(self.token.as_ref().map_or(&step.key, |token| &token.key).name.clone());
-            self.steps = vec![Step { position: step.position, key, op: Op::Fail(PTTL_OF_TWO_SHARDS.into()) }];
+            self.fail_at(step.clone(), PTTL_OF_TWO_SHARDS);
         }
+    }
+
+    /// Turns it into a transaction of one shard that only fails with `error`, in the place of `step`.
+    pub fn fail_at(&mut self, step: Step, error: &'static str) {
+        let key = Key::data(self.token.as_ref().map_or(&step.key, |token| &token.key).name.clone());
+        self.steps = vec![Step { position: step.position, key, op: Op::Fail(error.into()) }];
     }
 }

@@ -11,7 +11,9 @@ pub(super) struct Pace {
     writing_attempts: u32,
     /// The attempts that only fetched records, before any conflict. A resend would need them again.
     fetches: u64,
-    /// The CPU time of the long runs that led to those.
+    /// The least that any attempt has waited for its answer.
+    quickest_us: Option<u64>,
+    /// The CPU time of the slow runs that led to the fetches.
     fetches_cpu_us: u64,
     /// The same for its last run.
     last_cpu_us: u64,
@@ -33,9 +35,15 @@ impl Pace {
     /// `round_trip_us` is the least that the node has measured to any peer.
     pub fn on_attempt(&mut self, writes: bool, round_trip_us: impl FnOnce() -> u64, now_us: u64) {
         self.writing_attempts = if writes { self.writing_attempts + 1 } else { 0 };
+        if self.attempts > 0 {
+            let waited_us = now_us.saturating_sub(self.attempted_us + self.last_cpu_us);
+            self.quickest_us = Some(self.quickest_us.unwrap_or(waited_us).min(waited_us));
+        }
         (self.attempted_us, self.attempts, self.is_late) = (now_us, self.attempts + 1, false);
         if now_us >= self.began_us + MAX_AGE_US {
-            self.least_us = self.fetches * round_trip_us() + self.fetches_cpu_us + self.last_cpu_us;
+            // A fetch goes to a leader, which asks its followers. A fault may have lengthened either measure, but hardly both.
+            let fetch_us = self.quickest_us.unwrap_or(0).min(2 * round_trip_us());
+            self.least_us = self.fetches * fetch_us + self.fetches_cpu_us + self.last_cpu_us;
         }
     }
 

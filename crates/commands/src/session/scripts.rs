@@ -28,7 +28,7 @@ pub struct SlowScript {
     follows_long_run: bool,
     /// [`SlowScript::run_briefly`] was enough.
     was_brief: bool,
-    /// What [`SlowScript::run`] took.
+    /// What its last run took.
     cpu_us: u64,
 }
 
@@ -42,7 +42,9 @@ struct RunResult {
 impl SlowScript {
     /// Runs it, for up to about 20 ms. Returns false if it needs [`SlowScript::run`].
     pub fn run_briefly(&mut self, host: &dyn ScriptHost) -> bool {
+        let began_us = host.cpu_us();
         self.was_brief = self.execution.run_briefly(host).map(|next| self.result.next = next).is_some();
+        self.cpu_us = host.cpu_us().saturating_sub(began_us);
         // None of several merged scripts is answered until all have run, so they are split instead.
         self.was_brief |= is_merged(&self.execution);
         self.was_brief

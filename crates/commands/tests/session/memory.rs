@@ -111,14 +111,20 @@ impl Memory {
 
 fn assert_within_limits(Transaction { steps, token }: &Transaction) {
     assert!(token.is_some() || !steps.is_empty(), "an empty transaction left the session");
-    assert!(steps.len() <= 2 * MAX_STEPS);
     let is_of_procedure = |position: u32| position.trailing_ones() >= 14;
     let counted = steps
         .iter()
         .filter(|it| !(is_of_procedure(it.position) && matches!(it.op, skein_data::Op::Expect(_))));
-    assert!(counted.count() <= MAX_STEPS && steps.iter().all(|step| step.key.name.len() <= MAX_KEY_BYTES));
+    assert!(steps.iter().all(|step| step.key.name.len() <= MAX_KEY_BYTES));
     let bytes: usize = steps.iter().map(|step| step.key.name.len() + step.op.payload_bytes()).sum();
     assert!(bytes <= MAX_TRANSACTION_BYTES);
+    // A script's steps are bound by their cost instead.
+    let cost_bytes =
+        (steps.len() - steps.len().min(2)) as u64 * skein_data::limits::RECORD_COST_BYTES + bytes as u64;
+    let is_affordable = steps.iter().any(skein_data::script::is_ending)
+        && !steps.iter().any(|step| is_of_procedure(step.position))
+        && cost_bytes <= skein_data::script::Recorder::MAX_COST_BYTES;
+    assert!(is_affordable || (steps.len() <= 2 * MAX_STEPS && counted.count() <= MAX_STEPS));
 }
 
 impl ScriptHost for Memory {

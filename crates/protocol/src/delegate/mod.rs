@@ -12,6 +12,7 @@ mod direct;
 mod fates;
 mod hot_keys;
 mod outcomes;
+mod outdated;
 mod quotas;
 mod releasing;
 mod rerouting;
@@ -120,6 +121,8 @@ struct Job {
     was_held: bool,
     /// A leader has said that its latest attempt is [outdated](crate::Notice::Outdated).
     is_outdated: bool,
+    /// The least that such an attempt has taken.
+    quickest_us: u32,
     /// It comes from a run of scripts.
     is_script: bool,
     /// Only set for a script of several shards that writes.
@@ -194,6 +197,7 @@ impl Job {
             misses: 0,
             was_held: false,
             is_outdated: false,
+            quickest_us: u32::MAX,
             is_script: request.script_run.is_some(),
             run_kind,
             turn: request.script_run.and_then(|run| run.turn),

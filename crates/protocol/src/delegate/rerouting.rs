@@ -9,7 +9,6 @@ use std::sync::Arc;
 use skein_data::{Answer, KeySource, Part, Sharing, SlotRange, Transaction};
 
 use super::continuations::Requester;
-use super::quotas::Footprint;
 use super::{Delegate, Job};
 use crate::context::Context;
 use crate::{Event, Mark, PreparedPart, TxnId};
@@ -90,10 +89,7 @@ impl Delegate {
             Arc::new(part)
         };
         job.parts = parts.into_iter().map(|(shard, part)| (shard, prepare(part))).collect();
-        self.quotas.leave(job.footprint);
-        job.footprint =
-            Footprint::new(job.parts.iter().map(|(shard, _)| *shard), job.footprint.bytes, is_sparse);
-        self.quotas.enter(job.footprint);
+        self.recount(&mut job);
         job.misses = 0;
         self.resume(job);
     }

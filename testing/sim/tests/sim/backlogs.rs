@@ -70,6 +70,7 @@ fn an_overload_under_total_order_keeps_its_goodput() -> TestResult {
 fn keeps_goodput_under_total_order(shards: u16, delay_us: u64) -> TestResult {
     let commits = |clients| commits_under_total_order(shards, delay_us, clients);
     let (usual, overloaded) = (commits(6)?, commits(400)?);
+    println!("{shards} shards, {delay_us} us: {usual} commits, and {overloaded} under overload");
     ensure(10 * overloaded >= 8 * usual, ("less goodput", usual, overloaded))
 }
 
@@ -90,11 +91,16 @@ fn and_so_does_one_from_ninety_nodes() -> TestResult {
     keeps_goodput_under_total_order(30, 5 * DELAY_US)
 }
 
-/// A limit of that mode: `journal/bugs/total-order-goodput-falls-with-many-nodes.md`.
+/// No pause is long enough, so the leader must turn requests away.
 #[test]
-#[should_panic(expected = "less goodput")]
-fn and_so_does_one_from_180_nodes_over_slow_links() {
-    keeps_goodput_under_total_order(60, 10 * DELAY_US).unwrap();
+fn and_so_does_one_from_180_nodes_over_slow_links() -> TestResult {
+    keeps_goodput_under_total_order(60, 10 * DELAY_US)
+}
+
+#[test]
+fn and_so_does_one_over_very_slow_links() -> TestResult {
+    keeps_goodput_under_total_order(10, 60 * DELAY_US)?;
+    keeps_goodput_under_total_order(20, 40 * DELAY_US)
 }
 
 #[test]

@@ -289,13 +289,22 @@ fn a_block_whose_ttls_change_is_tried_again_at_once_and_told_why_it_is_refused()
     ensure(of_some.is_empty() && of_many == [Refusal::Outdated; 20], (of_some, of_many))
 }
 
-/// Both `TTL`s are 2 only if both lifetimes begin in the same millisecond.
+/// Both `TTL`s are 2 only if both lifetimes begin in the same millisecond. So they are 1.
 #[test]
-fn so_is_one_that_gives_two_shards_a_second_and_a_half_and_reads_both_ttls() -> TestResult {
-    let mut cluster = TestCluster::new(settings(2))?;
-    let block = cluster.ask("s0b", "set new0 a for 1500, set new1 a for 1500, ttl new0, ttl new1")?;
-    cluster.run(2 * SECOND_US)?;
-    ensure(cluster.world.reply(block) == Some(&Err(Refusal::Outdated)), cluster.world.reply(block))
+fn a_block_that_gives_two_shards_lifetimes_and_reads_both_ttls_is_never_refused() -> TestResult {
+    for lifetime_ms in [1, 2, 500, 501, 1_500, 1_501, 1_503, 60_500] {
+        let mut cluster = TestCluster::with_delay(settings(2), 4 * DELAY_US)?;
+        let steps = format!("set new0 a for {lifetime_ms}, set new1 a for {lifetime_ms}, ttl new0, ttl new1");
+        let block = cluster.ask("s0b", &steps)?;
+        cluster.run(2 * SECOND_US)?;
+        let ttl = skein_data::Output::Integer(lifetime_ms / 1_000 * 1_000);
+        let is_right = match cluster.world.reply(block) {
+            Some(Ok(skein_data::Answer::ScriptFailed(_))) => lifetime_ms < 500,
+            _ => cluster.outputs(block).is_some_and(|outputs| outputs.ends_with(&[ttl.clone(), ttl])),
+        };
+        ensure(is_right, (lifetime_ms, cluster.world.reply(block)))?;
+    }
+    Ok(())
 }
 
 /// The first request finds its node without any reading of the shards' times.

@@ -14,13 +14,14 @@
 //!
 //! Each warning or refusal names the key, and the [delegate](crate::delegate) then limits what it sends for that key.
 
-use skein_data::{Claim, Part, View};
+use skein_data::{Claim, Part, ShardId, View};
 use skein_multicast::Phase;
 
+use super::Objection;
 use crate::context::Context;
 use crate::delivery::overlay::RowId;
 use crate::delivery::{Env, LockId, Open, Owner, Scheduler};
-use crate::{Contention, Mark, Notice, PreparedPart, TxnId};
+use crate::{Contention, Mark, Notice, Order, PreparedPart, TxnId};
 
 /// The wait at which a key is congested, in multiples of the [`StallTimeout`].
 const LONGEST_WAIT: u64 = 3;
@@ -98,6 +99,19 @@ impl Open {
 }
 
 impl Scheduler {
+    /// Under total order, each transaction of several shards takes a message delay. Only its first shard limits that queue: if
+    /// each chose for itself, few would be admitted by all.
+    pub(in crate::delivery) fn screen_total_order(
+        &self,
+        destinations: &[ShardId],
+        cx: &Context,
+    ) -> Result<(), Objection> {
+        let is_full = cx.settings.order == Order::Total
+            && matches!(destinations, [first, _, ..] if *first == cx.me.shard)
+            && self.open.len() as u64 * cx.round_trip_us() / 2 > cx.timing.refuse_us / 4;
+        if is_full { Err(Mark::AbandonedOverloaded.into()) } else { Ok(()) }
+    }
+
     /// The key at which an arriving part would wait too long, if any.
     pub fn backpressure(&self, part: &PreparedPart, store: &impl View, cx: &Context) -> Option<Backpressure> {
         if !self.conflicts.has_backpressure() {
