@@ -29,7 +29,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use skein_data::{Change, SLOTS, ShardId, Timestamp};
+use skein_data::{Change, SLOTS, ShardId, ShardTime, Timestamp};
 use skein_format::PieceSource;
 
 use crate::place::Place;
@@ -47,14 +47,14 @@ pub(crate) const AT_ONCE: usize = 16;
 /// What one transaction has changed on each shard.
 pub(crate) type Parts = Vec<(ShardId, Change)>;
 
-/// A **reading**: parts that change nothing, and only say how far their shards' times are ahead of Unix time. An idle shard has no others.
-pub(crate) fn reading(timestamp: Timestamp, unix_ms: u64, offsets_ms: &BTreeMap<ShardId, i64>) -> Parts {
-    let part = |(&shard, &offset_ms)| {
+/// A **reading**: parts that change nothing, and only tell their shards' times. An idle shard has no others.
+pub(crate) fn reading(timestamp: Timestamp, times: &BTreeMap<ShardId, ShardTime>) -> Parts {
+    let part = |(&shard, time): (_, &ShardTime)| {
         let mut change = Change::default();
-        (change.timestamp, change.unix_ms, change.offset_ms) = (timestamp, unix_ms, offset_ms);
+        (change.timestamp, change.unix_ms, change.offset_ms) = (timestamp, time.unix_ms(), time.offset_ms);
         (shard, change)
     };
-    offsets_ms.iter().map(part).collect()
+    times.iter().map(part).collect()
 }
 
 /// No block of a log has delivered a [`reading`].

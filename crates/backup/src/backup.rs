@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use skein_client::feed::{Batch, Cursor, FeedError, Reader, Source};
 use skein_cluster::RemoteCluster;
 use skein_data::{RestoreStage, Timestamp};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::archive::{Archive, Chain, RunId, Span, reading};
@@ -110,30 +111,21 @@ impl Backup {
         };
         on_restorable(run.chain.span);
         loop {
-            let is_due = is_long(&run.chain)
-                || run.chain.is_closed(&self.place).await?
-                || !self.place.has(&run.chain.base().base()).await?;
-            // The old chain goes on until the new one can be restored, so that no moment is lost.
-            let next = async {
-                let next = if is_due {
-                    self.new_base().await
-                } else {
-                    sleep(REPORT_EVERY).await;
-                    None
-                };
-                Some(next)
-            };
+            let chain = run.chain.clone();
             let next = async {
                 tokio::select! {
-                    next = next => next,
+                    next = self.successor(&chain) => Some(next),
                     () = &mut stop => None,
                 }
             };
             match run.save_during(next).await {
-                Ok(Some(Some(next))) => run = next,
-                Ok(Some(None)) => drop(tokio::spawn(report(self.nodes.clone(), run.chain.span.to_ms))),
+                Ok(Some(next)) => match next? {
+                    Some(next) => std::mem::replace(&mut run, next).settle().await?,
+                    None => drop(tokio::spawn(report(self.nodes.clone(), run.saved_ms))),
+                },
                 Ok(None) => break,
                 Err(error) => {
+                    run.settle().await?;
                     let Some(reason) = reason_for_base(&error) else { return Err(error) };
                     self.progress.say(&format!("Some moments cannot be restored: {reason}."));
                     run = tokio::select! {
@@ -146,7 +138,11 @@ impl Backup {
         run.chain.open_for_ms = 0;
         match timeout(LAST_CHANGES_TIMEOUT, self.source.mark()).await {
             Ok(Ok(mark)) => run.finish(mark).await?,
-            _ => self.progress.say("The cluster does not answer, so its last changes may be missing."),
+            _ => {
+                self.progress.say("The cluster does not answer, so its last changes may be missing.");
+                run.save_news().await?;
+                run.settle().await?;
+            }
         }
         match run.confirm().await {
             Err(error) if error.is::<Pruned>() => {
@@ -164,6 +160,21 @@ impl Backup {
                 result => return result,
             }
         }
+    }
+
+    /// A new chain if this one is to end, and else nothing after a while.
+    async fn successor(&self, chain: &Chain) -> Result<Option<Run>> {
+        if !is_long(chain)
+            && !chain.is_closed(&self.place).await?
+            && self.place.has(&chain.base().base()).await?
+        {
+            sleep(REPORT_EVERY).await;
+            return Ok(None);
+        }
+        let next = self.new_base().await;
+        // The old chain goes on beyond the new one's first moment, so that no moment is lost.
+        sleep(2 * SAVE_EVERY).await;
+        Ok(next)
     }
 
     /// A failure is only reported, for the old chain still serves.
@@ -235,6 +246,7 @@ impl Backup {
             let copier =
                 Copier { nodes: nodes.clone(), place: place.clone(), run: run.id, resolved, progress };
             run.chain.base_bytes = run.read_during(copier.copy()).await??;
+            run.openness.confirm().await?;
         }
         run.read_to(start).await?;
         run.finish(source.mark().await?).await?;
@@ -260,6 +272,11 @@ pub(crate) struct Run {
     pub chain: Chain,
     /// How many heads it has sent.
     heads: u32,
+    /// The save that is under way, beside the reading. It gives its last moment.
+    upload: Option<JoinHandle<Result<u64>>>,
+    /// The last moment of the saves before that.
+    saved_ms: u64,
+    next_save: Instant,
     place: Place,
     progress: Progress,
     reader: Reader,
@@ -268,14 +285,14 @@ pub(crate) struct Run {
     segment: Vec<u8>,
     /// How far it has read, and when it got there.
     cursor: (Cursor, Instant),
-    /// The same as a Unix time.
+    /// The Unix time that all shards had reached by then. The cursor may be far behind that.
     read_ms: u64,
     /// Where the chain is to end, once that is known.
     mark: Option<Timestamp>,
     /// The latest time of any transaction that it has read, up to the mark.
     latest_ms: u64,
-    /// How far each shard's time is ahead of Unix time, and what the segments last say of that.
-    offsets_ms: [BTreeMap<u16, i64>; 2],
+    /// How far each shard's time is ahead of Unix time, as the segments last say.
+    offsets_ms: BTreeMap<u16, i64>,
     /// The shards whose delay the user has been told of.
     delayed: BTreeSet<u16>,
 }
@@ -289,6 +306,9 @@ impl Run {
             id,
             chain,
             heads: 0,
+            upload: None,
+            saved_ms: 0,
+            next_save: Instant::now() + SAVE_EVERY,
             place,
             progress,
             reader,
@@ -314,17 +334,16 @@ impl Run {
 
     /// Takes in the next batch, within half a second.
     async fn read(&mut self) -> Result<()> {
-        let Batch { commits, cursor, unix_ms, offsets_ms, .. } = self.reader.next().await?;
+        let Batch { commits, cursor, unix_ms, .. } = self.reader.next().await?;
         for commit in commits {
             if self.mark.is_none_or(|mark| commit.timestamp <= mark) {
                 self.latest_ms = self.latest_ms.max(replay::time_of(&commit.parts));
             }
-            self.offsets_ms[1].extend(commit.parts.iter().map(|(shard, change)| (*shard, change.offset_ms)));
+            self.offsets_ms.extend(commit.parts.iter().map(|(shard, change)| (*shard, change.offset_ms)));
             skein_format::encode(&&commit.parts[..], &mut self.segment);
         }
         if cursor != self.cursor.0 {
             (self.cursor, self.read_ms) = ((cursor, Instant::now()), unix_ms.max(self.read_ms));
-            self.offsets_ms[0] = offsets_ms;
         }
         for (shard, reason) in self.reader.delays().iter().filter(|(shard, _)| !self.delayed.contains(shard))
         {
@@ -334,36 +353,49 @@ impl Run {
         if self.segment.len() >= SEGMENT_BYTES { self.end_segment().await } else { Ok(()) }
     }
 
-    async fn end_segment(&mut self) -> Result<()> {
+    /// The chain names the segment at once, so its upload must succeed before any later head is sent.
+    fn end_segment(&mut self) -> impl Future<Output = Result<()>> + use<> {
         let (segment, (_, count)) =
             (std::mem::take(&mut self.segment), self.chain.links.last_mut().expect("it has its own"));
-        if !segment.is_empty() {
-            self.chain.change_bytes += segment.len() as u64;
-            self.place.put_encoded(&self.id.segment(*count), segment).await?;
-            *count += 1;
-        }
-        Ok(())
+        let (place, name) = (self.place.clone(), self.id.segment(*count));
+        *count += u32::from(!segment.is_empty());
+        self.chain.change_bytes += segment.len() as u64;
+        async move { if segment.is_empty() { Ok(()) } else { place.put_encoded(&name, segment).await } }
     }
 
     fn add_reading(&mut self) {
-        let [now, said] = &mut self.offsets_ms;
-        if now != said {
-            skein_format::encode(&reading(self.cursor.0.timestamp(), self.read_ms, now), &mut self.segment);
-            said.clone_from(now);
-        }
+        let times = self.reader.times();
+        skein_format::encode(&reading(self.cursor.0.timestamp(), times), &mut self.segment);
+        self.offsets_ms.extend(times.iter().map(|(&shard, time)| (shard, time.offset_ms)));
     }
 
-    /// Makes the chain restorable up to `last`, which is at `to_ms`.
+    /// Begins to make the chain restorable up to `last`, which is at `to_ms`.
     async fn save(&mut self, last: Timestamp, to_ms: u64) -> Result<()> {
-        self.end_segment().await?;
+        self.settle().await?;
+        let segment = self.end_segment();
         let Span { from_ms, to_ms: saved_ms } = self.chain.span;
         self.chain.span =
             Span { from_ms: if from_ms == 0 { to_ms } else { from_ms }, to_ms: to_ms.max(saved_ms) };
         (self.chain.last, self.chain.cursor) = (last, self.cursor.0.to_string());
         self.heads += 1;
-        self.place.put(&self.id.head(self.heads), &Some(&self.chain)).await?;
-        if self.heads > HEADS_KEPT {
-            self.place.delete(&self.id.head(self.heads - HEADS_KEPT)).await?;
+        let (id, number, chain, place) = (self.id, self.heads, self.chain.clone(), self.place.clone());
+        self.upload = Some(tokio::spawn(async move {
+            let new = async {
+                segment.await?;
+                place.put(&id.head(number), &Some(&chain)).await
+            };
+            let old = async {
+                if number > HEADS_KEPT { place.delete(&id.head(number - HEADS_KEPT)).await } else { Ok(()) }
+            };
+            tokio::try_join!(new, old).map(|_| chain.span.to_ms)
+        }));
+        Ok(())
+    }
+
+    /// Waits for the save that is under way.
+    async fn settle(&mut self) -> Result<()> {
+        if let Some(upload) = self.upload.take() {
+            self.saved_ms = upload.await??;
         }
         Ok(())
     }
@@ -375,17 +407,15 @@ impl Run {
 
     /// The same, and it keeps saving.
     async fn save_during<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
-        let mut due = Instant::now() + SAVE_EVERY;
         let step = async || {
             self.read().await?;
-            if Instant::now() >= due {
-                due = Instant::now() + SAVE_EVERY;
+            if Instant::now() >= self.next_save && self.upload.as_ref().is_none_or(JoinHandle::is_finished) {
+                self.next_save = Instant::now() + SAVE_EVERY;
                 self.save_news().await?;
             }
             Ok(())
         };
-        let result = repeat_during(work, step).await?;
-        self.save_news().await.map(|()| result)
+        repeat_during(work, step).await
     }
 
     async fn save_news(&mut self) -> Result<()> {
@@ -398,8 +428,15 @@ impl Run {
             Some(RestoreStage::Restored(_)) => Err(FeedError::NewOrigin.into()),
             Some(_) => Ok(()),
             None => {
-                self.add_reading();
-                self.save(last, self.read_ms).await
+                if self
+                    .reader
+                    .times()
+                    .iter()
+                    .any(|(id, time)| self.offsets_ms.get(id) != Some(&time.offset_ms))
+                {
+                    self.add_reading();
+                }
+                self.save(last, self.reader.cursor_ms()).await
             }
         }
     }
@@ -425,7 +462,8 @@ impl Run {
         (self.mark, self.cursor.1) = (Some(mark), Instant::now());
         self.read_to(mark).await?;
         ensure!(self.openness.restore_since().await.is_none(), Closed);
-        self.save(mark, before_ms.max(self.latest_ms)).await
+        self.save(mark, before_ms.max(self.latest_ms)).await?;
+        self.settle().await
     }
 }
 

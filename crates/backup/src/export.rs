@@ -41,7 +41,7 @@ pub async fn export(
                 if slot != std::mem::replace(&mut last_slot, slot) {
                     write_collections(&std::mem::take(&mut collections), &mut out)?;
                 }
-                let has_ended = record.deadline_ms.is_some_and(|ms| ms <= chain.span.to_ms);
+                let has_ended = record.deadline_ms.is_some_and(|ms| replay.has_passed(slot, ms));
                 if key.space == Space::Token
                     || has_ended
                     || pattern.is_some_and(|it| !it.matches(key.owner()))

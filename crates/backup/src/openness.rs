@@ -4,13 +4,13 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use skein_cluster::{ClusterStatus, NodeReport, NodeStatus, Role};
 use skein_data::RestoreStage;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::nodes::{Nodes, PAUSE};
+use crate::nodes::{Nodes, PAUSE, Patience};
 use crate::restore::stage_of;
 
 /// How long the nodes' status may lag behind a restore that has just finished, or a shard be without a leader.
@@ -55,20 +55,36 @@ impl Openness {
 
     /// The stage of a restore that has closed or filled it since, if a node tells of one. So the last changes of a lost cluster are still saved.
     pub async fn restore_since(&mut self) -> Option<RestoreStage> {
-        // No stage follows the other open ones.
-        if self.stage != RestoreStage::Never {
-            return None;
+        self.stage_now().await.filter(|&stage| self.is_of_new_restore(stage))
+    }
+
+    /// Waits for a leader's word that no restore has begun since. A base needs that: unlike the changes, it has the rows that a restore loads.
+    pub async fn confirm(&mut self) -> Result<()> {
+        let mut patience = Patience::default();
+        loop {
+            if let Some(stage) = self.stage_now().await {
+                ensure!(!self.is_of_new_restore(stage), Closed);
+                return Ok(());
+            }
+            patience.bear(anyhow!("no shard has a leader that answers")).await?;
         }
-        self.stage_now().await.filter(|stage| !matches!(stage, RestoreStage::Never | RestoreStage::Declined))
+    }
+
+    fn is_of_new_restore(&self, stage: RestoreStage) -> bool {
+        stage != self.stage && stage != RestoreStage::Declined
     }
 
     async fn stage_now(&mut self) -> Option<RestoreStage> {
+        // No stage follows the other open ones.
+        if self.stage != RestoreStage::Never {
+            return Some(self.stage);
+        }
         if let Ok(Some(stage)) = timeout(LAG, self.ask_witnesses()).await {
             return Some(stage);
         }
         let status = self.nodes.status_within(Duration::ZERO).await.ok()?;
         self.witnesses = witnesses_in(&status);
-        Some(stage_of(&status))
+        Some(stage_of(&status)).filter(|&stage| stage != RestoreStage::Never || !self.witnesses.is_empty())
     }
 
     /// The stage of the first that answers as a leader.
@@ -90,5 +106,24 @@ impl Openness {
             }
             sleep(PAUSE).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_cluster::{Config, Ports, RemoteCluster};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_silence_of_a_lost_cluster_lets_its_changes_be_saved_but_no_base() {
+        let ports = Ports::reserve(1).unwrap();
+        let [client, peer, http] = [0, 1, 2].map(|offset| format!("'127.0.0.1:{}'", ports.first() + offset));
+        let node = format!("{{ id = 's0a', client = {client}, peer = {peer}, http = {http} }}");
+        let config = Config::parse(&format!("cluster = '1'\n[[shards]]\nnodes = [{node}]")).unwrap();
+        let nodes = Nodes::new(&RemoteCluster { config, credentials: None });
+        let mut openness = Openness { nodes, stage: RestoreStage::Never, witnesses: Vec::new() };
+        assert_eq!(openness.restore_since().await, None);
+        assert!(!matches!(timeout(LAG, openness.confirm()).await, Ok(Ok(()))));
     }
 }

@@ -111,6 +111,11 @@ impl Replay {
         }))
     }
 
+    /// Whether the deadline of a row of this slot had passed at the cut.
+    pub fn has_passed(&self, slot: u16, deadline_ms: u64) -> bool {
+        self.sorter.has_passed(slot, deadline_ms)
+    }
+
     /// A token that was sent before this may have been forgotten.
     pub fn token_floor_ms(&self) -> u64 {
         self.pieces.iter().map(|piece| piece.source.token_floor_ms).max().unwrap_or(0)

@@ -1,11 +1,12 @@
 //! Sorting the changes by slot, and following each slot's owner and time.
 //!
 //! Keys expire by their shard's time, which stands still while all its machines are down. That puts off every deadline, with no change to its
-//! key. So deadlines are kept in the time of the shard that the slot's piece is from, and become Unix times only as of the cut.
+//! key. So deadlines are kept in the time of the shard that the slot's piece is from, and become Unix times only as of the cut. No wall clock
+//! of an earlier moment counts, since it may have been wrong.
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use skein_data::{Change, Key, Record, Row, ShardId, Space};
 use skein_format::{Index, PieceSource};
 
@@ -16,6 +17,8 @@ pub(super) struct Sorter {
     slots: Vec<Slot>,
     /// How far each shard's time is ahead of Unix time, as of this block of its log.
     offsets_ms: BTreeMap<ShardId, (Index, i64)>,
+    /// The latest time that each shard has shown in a change or a reading.
+    reached_ms: BTreeMap<ShardId, i64>,
     pub spill: Spill,
 }
 
@@ -35,7 +38,8 @@ impl Slot {
 
 impl Sorter {
     pub fn new(pieces: &[Piece]) -> Result<Self> {
-        let mut sorter = Self { slots: Vec::new(), offsets_ms: BTreeMap::new(), spill: Spill::new()? };
+        let (slots, offsets_ms, reached_ms) = Default::default();
+        let mut sorter = Self { slots, offsets_ms, reached_ms, spill: Spill::new()? };
         for &Piece { first, last, source, .. } in pieces {
             sorter.slots.extend((first..=last).map(|_| Slot {
                 piece: source,
@@ -54,8 +58,16 @@ impl Sorter {
         }
     }
 
+    fn note_times(&mut self, parts: &Parts) {
+        for (shard, change) in parts {
+            let reached_ms = self.reached_ms.entry(*shard).or_default();
+            *reached_ms = shard_ms(change).max(*reached_ms);
+        }
+    }
+
     /// Takes in a [reading of the shards' times](crate::archive::reading).
     pub fn add_reading(&mut self, parts: &Parts) {
+        self.note_times(parts);
         for (shard, change) in parts {
             self.offsets_ms.entry(*shard).or_default().1 = change.offset_ms;
         }
@@ -63,17 +75,27 @@ impl Sorter {
 
     pub fn add(&mut self, parts: &Parts) -> Result<()> {
         parts.iter().for_each(|(shard, change)| self.note_offset(*shard, change.index, change.offset_ms));
+        self.note_times(parts);
+        self.follow_flip(parts)?;
         parts.iter().try_for_each(|(shard, change)| self.add_change(*shard, change))
     }
 
-    fn add_change(&mut self, shard: ShardId, change: &Change) -> Result<()> {
-        if let Some(flip) = change.flip {
-            let slots = self.slots[flip.first.into()..=flip.last.into()].iter_mut();
-            for slot in slots.filter(|slot| change.timestamp > slot.piece.epoch) {
-                slot.shift_ms += self.offsets_ms[&flip.to].1 - self.offsets_ms[&slot.owner].1;
-                slot.owner = flip.to;
-            }
+    /// A key has as much of its lifetime left after a flip as before it.
+    fn follow_flip(&mut self, parts: &Parts) -> Result<()> {
+        let Change { flip: Some(flip), timestamp, .. } = parts[0].1 else { return Ok(()) };
+        let time_at = |wanted| {
+            let part = parts.iter().find(|(shard, _)| *shard == wanted);
+            part.map(|(_, change)| shard_ms(change)).context("the backup has only one end of a move")
+        };
+        let slots = self.slots[flip.first.into()..=flip.last.into()].iter_mut();
+        for slot in slots.filter(|slot| timestamp > slot.piece.epoch) {
+            slot.shift_ms += time_at(flip.to)? - time_at(flip.from)?;
+            slot.owner = flip.to;
         }
+        Ok(())
+    }
+
+    fn add_change(&mut self, shard: ShardId, change: &Change) -> Result<()> {
         if change.flushes {
             for (number, slot) in (0..).zip(&self.slots) {
                 if slot.owner == shard && slot.lacks(shard, change) {
@@ -99,6 +121,17 @@ impl Sorter {
         let slot = &self.slots[usize::from(slot)];
         slot.shift_ms - self.offsets_ms[&slot.owner].1
     }
+
+    /// Whether a deadline of this slot, as such a Unix time, is known to have passed by the time of its owner.
+    pub fn has_passed(&self, slot: u16, unix_ms: u64) -> bool {
+        let owner = self.slots[usize::from(slot)].owner;
+        let deadline_ms = self.offsets_ms[&owner].1.saturating_add_unsigned(unix_ms);
+        Some(&deadline_ms) <= self.reached_ms.get(&owner)
+    }
+}
+
+fn shard_ms(change: &Change) -> i64 {
+    change.offset_ms.saturating_add_unsigned(change.unix_ms)
 }
 
 /// A token's date is no shard's time, and stays.

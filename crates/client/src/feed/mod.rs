@@ -22,6 +22,7 @@
 //! A [`Source`] follows a cluster's nodes. Its [`Reader`] polls one replica of each shard and merges what they send, which is all that a
 //! backup needs. A [`Feed`] turns that into [`Event`]s. On a locked cluster the user needs the role `backup` or `admin`.
 
+mod dating;
 mod error;
 mod event;
 mod hand_over;

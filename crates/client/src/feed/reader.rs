@@ -8,10 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::{Method, StatusCode};
 use skein_changes::{Commit, Cursor, ENOUGH_BYTES, Frame, Lineage, Merge, Reach, Stretch, Want};
-use skein_data::ShardId;
+use skein_data::{ShardId, ShardTime};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use super::dating::Dating;
 use super::error::FeedError;
 use super::nodes::{LOST_AFTER, Nodes};
 use super::replicas::Replicas;
@@ -38,8 +39,6 @@ pub struct Batch {
     pub cursor: Cursor,
     /// How far the slowest shard had got, by its leader's wall clock. It is 0 until all have answered.
     pub unix_ms: u64,
-    /// How far each shard's time was then ahead of Unix time.
-    pub offsets_ms: BTreeMap<ShardId, i64>,
     /// Some shard may have forgotten the tokens that were sent before this.
     pub token_floor_ms: u64,
 }
@@ -54,7 +53,9 @@ pub struct Reader {
     pollers: BTreeMap<ShardId, Option<Poller>>,
     polls: JoinSet<(Poller, Answer, Result<(), FeedError>)>,
     delays: BTreeMap<ShardId, String>,
-    offsets_ms: BTreeMap<ShardId, i64>,
+    times: BTreeMap<ShardId, ShardTime>,
+    dating: Dating,
+    cursor_ms: u64,
     /// It comes after the transactions that are complete without it.
     failure: Option<FeedError>,
 }
@@ -73,8 +74,8 @@ impl Reader {
     pub(super) fn new(nodes: Arc<Nodes>, name: Arc<str>, cursor: Cursor) -> Self {
         let failure = (cursor.cluster() != nodes.directory().cluster).then_some(FeedError::OtherCluster);
         let shared = Arc::new(Shared { nodes, name, position: 0.into(), latest: 0.into() });
-        let (pollers, polls, delays, offsets_ms) = Default::default();
-        Self { shared, merge: Merge::new(cursor), pollers, polls, delays, offsets_ms, failure }
+        let (pollers, polls, delays, times, dating, cursor_ms) = Default::default();
+        Self { shared, merge: Merge::new(cursor), pollers, polls, delays, times, dating, cursor_ms, failure }
     }
 
     /// The next transactions, or none if half a second has passed. Nothing is lost if the call is dropped. An error is final.
@@ -90,14 +91,24 @@ impl Reader {
             self.failure = self.take_in(polled.expect("a poll does not panic"), &mut commits).err();
         }
         self.start_polls();
+        self.cursor_ms = self.dating.advance(self.merge.cursor());
         let stretches = self.merge.stretches();
         Ok(Batch {
             commits,
             cursor: self.merge.cursor().clone(),
             unix_ms: stretches.clone().map(|last| last.map_or(0, |it| it.unix_ms)).min().unwrap_or(0),
-            offsets_ms: self.offsets_ms.clone(),
             token_floor_ms: stretches.flatten().map(|last| last.token_floor_ms).max().unwrap_or(0),
         })
+    }
+
+    /// The batches so far have every write that was acknowledged before this, by the leaders' wall clocks. It is 0 while that is not known.
+    pub fn cursor_ms(&self) -> u64 {
+        self.cursor_ms
+    }
+
+    /// How far each shard had got by the last batch.
+    pub fn times(&self) -> &BTreeMap<ShardId, ShardTime> {
+        &self.times
     }
 
     /// The shards that have sent nothing new for some seconds, each with the last reason.
@@ -136,11 +147,16 @@ impl Reader {
             None => self.delays.remove(&shard),
         };
         self.pollers.insert(shard, Some(poller));
-        if let Some(Frame { stretch, .. }) = frames.last() {
-            self.offsets_ms.insert(shard, stretch.now_ms as i64 - stretch.unix_ms as i64);
-        }
+        let last = frames.last().map(|frame| frame.stretch);
         lineage.into_iter().try_for_each(|lineage| self.merge.follow(shard, lineage))?;
         frames.into_iter().try_for_each(|frame| self.merge.add(shard, frame))?;
+        // The merge ignores a frame that does not follow on the others.
+        if let Some(stretch @ Stretch { now_ms, unix_ms, .. }) = last
+            && self.merge.stretches().any(|taken| taken == last)
+        {
+            self.times.insert(shard, ShardTime { now_ms, offset_ms: now_ms as i64 - unix_ms as i64 });
+            self.dating.add(shard, stretch, self.merge.latest());
+        }
         self.shared.latest.store(self.merge.latest(), Relaxed);
         while let Some(commit) = self.merge.pop()? {
             commits.push(commit);

@@ -37,6 +37,9 @@ pub(super) fn read(path: &Path, intake: &mut Intake) -> Result<()> {
 fn read_any(input: impl Read, intake: &mut Intake) -> Result<()> {
     let (mut input, mut start) = (Counted { input, progress: intake.progress }, Vec::new());
     input.by_ref().take(skein_rdb::MAGIC_BYTES as u64).read_to_end(&mut start)?;
+    if start.is_empty() {
+        intake.progress.note("The input is empty. If an export has written it, check that it succeeded.");
+    }
     let mut input = BufReader::with_capacity(256 << 10, start.chain(input));
     if skein_rdb::has_magic(&start) {
         skein_rdb::read_file(&mut input, intake)?;

@@ -9,6 +9,7 @@ use skein_client::Command;
 use super::connection::{Connector, info_field};
 use super::url::Address;
 use crate::progress::Progress;
+use crate::replies::strings;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -51,11 +52,26 @@ pub(super) fn check(connector: &Connector, node: &Address, progress: &dyn Progre
     })
 }
 
+/// Whether a replica says that the port by which it names its master has no TLS.
+fn replicates_in_the_clear(connector: &Connector, replica: &Address) -> Result<bool> {
+    let reply =
+        connector.connect(replica)?.call(&Command::new("CONFIG").arg("GET").arg("tls-replication"))?;
+    Ok(strings(reply).is_ok_and(|setting| setting.last().is_some_and(|value| value == "no")))
+}
+
 fn catch_up(connector: &Connector, node: &Address) -> Result<()> {
+    // The login was given for TLS, so it is not sent in the clear.
+    let clear = Connector { tls: None, login: &[], timeout: connector.timeout };
     let (mut top, began) = (Replication::of(connector, node)?, Instant::now());
+    let mut asked = (connector, node.clone());
     while let Some(master) = top.master {
         ensure!(top.is_linked && began.elapsed() < connector.timeout, "the link to {master} is down");
-        top = Replication::of(connector, &master).with_context(|| format!("cannot ask {master}"))?;
+        let (way, how) = match connector.tls.is_some() && replicates_in_the_clear(asked.0, &asked.1)? {
+            true => (&clear, ", which has no TLS there and so gets no password"),
+            false => (connector, ""),
+        };
+        top = Replication::of(way, &master).with_context(|| format!("cannot ask {master}{how}"))?;
+        asked = (way, master);
     }
     let (id, goal) = top.stream.context("the master does not tell its progress")?;
     while Replication::of(connector, node)?.stream.is_none_or(|(own, offset)| own != id || offset < goal) {

@@ -1,10 +1,12 @@
-//! A following backup goes on saving, whatever befalls the nodes that it asks about restores.
+//! A following backup goes on saving, whatever befalls the nodes, and offers only the moments that it has.
 
 use std::thread::sleep;
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use skein_check::unix_ms;
-use skein_cluster::{ClusterStatus, Fault};
+use skein_cluster::resp::Reply;
+use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use super::Place;
 use super::moments::reach_ms;
@@ -53,4 +55,44 @@ fn late_news_of_an_old_restore_does_not_end_the_saving() {
     assert_eq!(cluster.ask("s1a", &["SET seat ann"]), ok());
     let written_ms = unix_ms();
     eventually("a later save", || reach_ms(&place) > written_ms);
+}
+
+#[test]
+fn no_moment_behind_a_transaction_in_doubt_is_offered() {
+    let (cluster, place) =
+        (Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 3), Place::folder());
+    let [count, seat, wallet] = [0, 1, 2].map(|shard| cluster.key(shard, "key"));
+    let following = place.follow(&cluster);
+    let signal = |signal| kill_process(Pid::from_child(&following.0), signal).unwrap();
+    // Its cursor is to move once more, long after the fault.
+    signal(Signal::STOP);
+    let mut answered_ms = Vec::new();
+    let mut write = || {
+        for (node, key) in
+            [("s1a", &cluster.key(1, "other")), ("s2a", &cluster.key(2, "other")), ("s0a", &count)]
+        {
+            assert!(matches!(cluster.ask(node, &[format!("INCR {key}")]), Reply::Integer(_)));
+        }
+        answered_ms.push(unix_ms());
+        sleep(Duration::from_millis(100));
+    };
+    (0..3).for_each(|_| write());
+    let mut booking = cluster.connect("s1a");
+    cluster.fault(Fault::Pause, "s2a");
+    std::thread::spawn(move || booking.call(&format!("MSET {seat} ann {wallet} 0")));
+    sleep(Duration::from_millis(50));
+    cluster.fault(Fault::CutCrossShard, "s1a");
+    cluster.fault(Fault::Resume, "s2a");
+    (0..30).for_each(|_| write());
+    let before_ms = reach_ms(&place);
+    signal(Signal::CONT);
+    eventually("another save", || (write(), reach_ms(&place) > before_ms).1);
+    drop(following);
+    write();
+
+    let moment_ms = reach_ms(&place);
+    let restored = place.restore(1, &format!("--until {moment_ms}"));
+    let Reply::Integer(has) = restored.ask("s0a", &[format!("INCRBY {count} 0")]) else { panic!() };
+    let lacking_ms = answered_ms[has as usize];
+    assert!(lacking_ms + 100 >= moment_ms, "{moment_ms} lacks a write of {lacking_ms}");
 }

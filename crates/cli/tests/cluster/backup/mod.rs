@@ -1,6 +1,8 @@
 //! `skein backup`, `restore` and `export`, on real processes.
 
 mod bookings;
+#[cfg(target_os = "linux")]
+mod clocks;
 mod damage;
 mod following;
 mod limits;

@@ -4,11 +4,13 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
 use std::{fs, thread};
 
 use skein_cluster::Ports;
 
 use super::bookings::survive_faults;
+use super::moments::reach_ms;
 use super::{Place, Running};
 use crate::harness::{Cluster, TIMEOUT, eventually, ok, printed, succeeds, text};
 
@@ -83,8 +85,8 @@ fn a_bucket_holds_backups_that_are_taken_under_faults() {
     place.restores_nothing("", "403");
 }
 
-/// Starts a backup behind a proxy, which holds each note that it has finished until the sender that it gives for it is dropped.
-fn stall_at_finish(mut backup: Command, ports: &Ports) -> (Running, Receiver<Sender<()>>) {
+/// Starts a backup behind a proxy, which holds each upload to `folder` until the sender that it gives for it is dropped.
+fn stall_at(folder: &'static str, mut backup: Command, ports: &Ports) -> (Running, Receiver<Sender<()>>) {
     let (proxy, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), ports.first() + 6);
     backup.env("AWS_ENDPOINT_URL", format!("http://{}", proxy.local_addr().unwrap()));
     let (stalled, stalls) = channel();
@@ -93,7 +95,8 @@ fn stall_at_finish(mut backup: Command, ports: &Ports) -> (Running, Receiver<Sen
         let (mut from, mut to) = (server.try_clone()?, client.try_clone()?);
         thread::spawn(move || io::copy(&mut from, &mut to));
         while let length @ 1.. = client.read(&mut bytes)? {
-            if bytes[..length].starts_with(b"PUT /backups/rail/prod/finished/") {
+            let request = String::from_utf8_lossy(&bytes[..length]);
+            if request.starts_with("PUT /backups/") && request.contains(folder) {
                 let (hold, held) = channel();
                 stalled.send(hold).unwrap();
                 _ = held.recv();
@@ -118,7 +121,7 @@ fn a_full_backup_that_is_pruned_before_its_finish_fails_and_hides_no_other() {
     let cluster = Cluster::start(1);
     assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
     let following = place.follow(&cluster);
-    let (mut slow, stalls) = stall_at_finish(place.backup(&cluster, "--full"), &ports);
+    let (mut slow, stalls) = stall_at("/finished/", place.backup(&cluster, "--full"), &ports);
     let stall = stalls.recv_timeout(TIMEOUT).unwrap();
     eventually("the older backup to reach further", || {
         succeeds(&mut place.command("prune-backup --keep 0s --from")).contains("Deleted 1")
@@ -136,7 +139,7 @@ fn an_incremental_backup_that_is_pruned_before_its_finish_takes_a_new_base() {
     let Some(_server) = start_server(&mut place, &ports) else { return };
     let cluster = Cluster::start(1);
     succeeds(&mut place.backup(&cluster, ""));
-    let (mut slow, stalls) = stall_at_finish(place.backup(&cluster, ""), &ports);
+    let (mut slow, stalls) = stall_at("/finished/", place.backup(&cluster, ""), &ports);
     let stall = stalls.recv_timeout(TIMEOUT).unwrap();
     succeeds(&mut place.backup(&cluster, "--full"));
     assert!(succeeds(&mut place.command("prune-backup --keep 0s --from")).contains("Deleted 2"));
@@ -148,4 +151,29 @@ fn an_incremental_backup_that_is_pruned_before_its_finish_takes_a_new_base() {
     drop(stall);
     assert!(slow.0.wait().unwrap().success());
     assert_eq!(place.restore(1, "").ask("s0a", &["GET seat"]), text("ann"));
+}
+
+#[test]
+fn a_following_backup_reads_on_during_a_slow_upload() {
+    let (mut place, ports) = (Place::folder(), Ports::reserve(3).unwrap());
+    let Some(_server) = start_server(&mut place, &ports) else { return };
+    let cluster = Cluster::start(3);
+    let (_following, stalls) = stall_at("/heads/", place.backup(&cluster, "--follow"), &ports);
+    drop(stalls.recv_timeout(TIMEOUT).unwrap());
+    let mut stall = Some(stalls.recv_timeout(TIMEOUT).unwrap());
+    // A backup that reads only between its saves lacks some of these writes every time.
+    eventually("a save of all that was written during the one before", || {
+        let written_ms = (0..6).map(|n| {
+            assert_eq!(cluster.ask("s0a", &[format!("SET {} {n}", cluster.key(n % 3, "seat"))]), ok());
+            thread::sleep(Duration::from_millis(100));
+            skein_check::unix_ms()
+        });
+        let written_ms = written_ms.max().unwrap();
+        thread::sleep(Duration::from_secs(1));
+        for _ in 0..2 {
+            drop(stall.take());
+            stall = Some(stalls.recv_timeout(TIMEOUT).unwrap());
+        }
+        reach_ms(&place) >= written_ms
+    });
 }

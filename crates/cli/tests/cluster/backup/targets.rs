@@ -221,6 +221,24 @@ fn no_backup_or_export_has_a_moment_of_an_unfinished_restore() {
 }
 
 #[test]
+fn a_followed_cluster_that_is_lost_during_a_restore_leaves_none_of_its_rows() {
+    let (source, target) = (Cluster::start(1), Cluster::start(1));
+    let [place, followed] = [(); 2].map(|()| Place::folder());
+    (0..50).for_each(|n| assert_eq!(source.ask("s0a", &[format!("SET {n} {}", "x".repeat(400_000))]), ok()));
+    succeeds(&mut place.backup(&source, ""));
+    let following = followed.follow(&target);
+    let slow = Running(place.restore_into(target.local.dir(), "--rate 1MB").spawn().unwrap());
+    target.wait_until(|status| {
+        status.nodes().flat_map(|it| &it.status).all(|it| matches!(it.restore, RestoreStage::Filling(_)))
+    });
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    drop((target, slow));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    drop(following);
+    assert_eq!(followed.restore(1, "").ask("s0a", &["DBSIZE"]), Reply::Integer(0));
+}
+
+#[test]
 fn a_cluster_that_awaits_its_restore_is_neither_resized_nor_copied() {
     let (source, place) = (Cluster::start(1), Place::folder());
     assert_eq!(source.ask("s0a", &["SET seat ada"]), ok());

@@ -60,10 +60,23 @@ fn a_redis_gets_the_deleted_entries_that_are_made_pending() {
     mirror(OF_DELETED, redis.connect());
 }
 
+fn large_entries() -> String {
+    Vec::from_iter((10..19).map(|id| format!("XADD jobs {id}-0 a {}", "v".repeat(1_000_000)))).join(", ")
+}
+
+#[test]
+#[should_panic(expected = "xgroup restore jobs")]
+fn a_redis_gets_them_in_a_large_stream() {
+    let redis = Redis::start_with(&[]).expect("without Redis nothing runs `xgroup restore jobs`");
+    mirror(
+        &format!("XADD jobs 1-0 a b, {}, XDEL jobs 1-0, XGROUP RESTORE jobs g cy 1-0 1 1", large_entries()),
+        redis.connect(),
+    );
+}
+
 #[test]
 fn a_skein_gets_them_in_a_stream_of_any_size_and_with_any_id() {
-    let large =
-        Vec::from_iter((10..19).map(|id| format!("XADD jobs {id}-0 a {}", "v".repeat(1_000_000)))).join(", ");
+    let large = large_entries();
     let commands = format!(
         "{OF_DELETED}, XSETID jobs 4-0 ENTRIESADDED {}, XADD jobs 5-0 a b, XGROUP RESTORE jobs g cy 0-0 1 1 9-0 1 1, {large}, \
          XGROUP RESTORE jobs g cy 10-0 1 1 10-1 1 1",

@@ -197,3 +197,25 @@ fn an_export_that_lacks_its_last_line_writes_nothing() {
     fails_saying(&mut import(&store.cluster, &file), "incomplete");
     assert_eq!(store.run("EXISTS a b c", &[]), Reply::Integer(0));
 }
+
+#[test]
+#[should_panic(expected = "an export that is cut to nothing is imported")]
+fn an_export_that_is_cut_to_nothing_is_an_error() {
+    let store = Store::start();
+    store.run("SET a 1", &[]);
+    let file = store.export();
+    fs::write(&file, "").unwrap();
+    let output = import(&store.cluster, &file).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("The input is empty"), "{output:?}");
+    assert!(!output.status.success(), "an export that is cut to nothing is imported");
+}
+
+#[test]
+#[should_panic(expected = "too many to be listed")]
+fn a_scan_copies_more_consumers_than_a_reply_can_list() {
+    let (source, copy) = (Store::start(), Store::start());
+    source.run("XGROUP CREATE jobs g $ MKSTREAM", &[]);
+    let create = |n| command(&format!("XGROUP CREATECONSUMER jobs g {n:0MAX_KEY_BYTES$}"), &[]);
+    source.run_all(100, (0..2_100).map(create));
+    succeeds(&mut import(&copy.cluster, format!("redis://{}", source.cluster.node("s0a").client)));
+}

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use skein_cluster::{Authority, Credentials, Spec};
+use skein_cluster::{Authority, Credentials, Ports, Spec};
 
 use skein_cluster::resp::Reply;
 
@@ -202,4 +202,46 @@ fn a_replica_that_is_working_off_a_backlog_is_not_copied() {
     master.connect().pipeline(&Vec::from_iter((0..5_000).map(|n| format!("SET {n} {n:01000}")))).unwrap();
     fails_saying(import(&cluster, url(&replica.address)).args(["--timeout", "10s"]), "data may be old");
     assert_has(cluster.connect("s0a"), &Contents::new());
+}
+
+#[test]
+fn a_replica_is_copied_by_tls_however_it_replicates_and_no_password_goes_in_the_clear() {
+    let (cluster, ports) = (Cluster::start(1), Ports::reserve(1).unwrap());
+    let new = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+    for words in [
+        "-subj /CN=ca -keyout ca.key -out ca",
+        "-subj /CN=redis -keyout key -out cert -CA ca -CAkey ca.key -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE",
+    ] {
+        succeeds(
+            Command::new("openssl").args(new.split(' ')).args(words.split(' ')).current_dir(&cluster.scratch),
+        );
+    }
+    let [ca, key, cert] =
+        ["ca", "key", "cert"].map(|it| cluster.scratch.path().join(it).display().to_string());
+    let start = |tls_port: u16, options: &str| {
+        let options = format!("--tls-port {tls_port} --tls-auth-clients no {options}");
+        let files = ["--tls-ca-cert-file", &ca, "--tls-key-file", &key, "--tls-cert-file", &cert];
+        Redis::start_with(&Vec::from_iter(options.split_whitespace().chain(files)))
+    };
+    let [top, middle, bottom] = [0, 1, 2].map(|offset| ports.first() + offset);
+    let Some(master) = start(top, "") else { return };
+    let first = start(middle, &format!("--replicaof 127.0.0.1 {}", master.address.port)).unwrap();
+    let second = start(bottom, &format!("--replicaof 127.0.0.1 {middle} --tls-replication yes")).unwrap();
+    let mut admin = master.connect();
+    assert_eq!(admin.call("SET seat ada").unwrap(), ok());
+    eventually("replication", || second.connect().call("GET seat").unwrap() == text("ada"));
+    let copy = |login: &str, port| {
+        let mut command = import(&cluster, format!("rediss://{login}127.0.0.1:{port}"));
+        command.args(["--source-ca", &ca, "--timeout", "20s"]);
+        command
+    };
+    for port in [middle, bottom] {
+        assert!(succeeds(&mut copy("", port)).contains("Imported 1 key"));
+        assert_eq!(cluster.ask("s0a", &["DEL seat"]), Reply::Integer(1));
+    }
+
+    assert_eq!(admin.call("CONFIG SET requirepass secret").unwrap(), ok());
+    assert_eq!(first.connect().call("CONFIG SET requirepass secret").unwrap(), ok());
+    fails_saying(&mut copy(":secret@", middle), "gets no password");
+    assert!(!words(admin.call("INFO commandstats").unwrap())[0].contains("cmdstat_auth"));
 }
