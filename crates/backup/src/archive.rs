@@ -7,6 +7,7 @@
 //! runs/RUN/base           its Pieces, if it has taken a base
 //! runs/RUN/rows/SLOT-A-N  the Rows of the piece that begins at that slot
 //! runs/RUN/changes/N      a segment: the Parts of consecutive transactions, and readings
+//! runs/RUN/outdates/BASE  nothing: the chains on that base are of a history that the cluster had abandoned before this one
 //! finished/RUN-N          nothing: the run has reported this head to its user
 //! closed/RUN              nothing: pruning has been about to delete this run
 //! pruned/RUN              nothing: it has begun to
@@ -102,6 +103,14 @@ impl RunId {
 
     pub fn base(self) -> String {
         self.folder() + "/base"
+    }
+
+    pub fn outdated(self) -> String {
+        self.folder() + "/outdates"
+    }
+
+    pub fn outdating(self, base: Self) -> String {
+        format!("{}/{:016x}", self.outdated(), base.0)
     }
 
     pub fn closing(self) -> String {
@@ -221,6 +230,8 @@ pub(crate) struct Archive {
     /// The heads that runs have finished with, by which the loss of one shows.
     pub finished: BTreeSet<(RunId, u32)>,
     pub chains: BTreeMap<RunId, Chain>,
+    /// The bases that a later one outdates, although their timestamps are larger.
+    outdated: BTreeSet<RunId>,
     /// Runs that are under way, were interrupted, or are half deleted.
     pub unfinished: Vec<RunId>,
     pub unreadable: BTreeMap<RunId, anyhow::Error>,
@@ -243,8 +254,9 @@ impl Archive {
         let heads = stream::iter(runs)
             .map(async |(run, finished)| (run, read_head(place, &label, run, finished).await));
         let heads: Vec<_> = heads.buffered(AT_ONCE).collect().await;
-        let (chains, unfinished, unreadable) = Default::default();
-        let mut archive = Self { place: place.clone(), label, finished, chains, unfinished, unreadable };
+        let (chains, outdated, unfinished, unreadable) = Default::default();
+        let mut archive =
+            Self { place: place.clone(), label, finished, chains, outdated, unfinished, unreadable };
         for (run, head) in heads {
             match head {
                 Ok(Some(chain)) => _ = archive.chains.insert(run, chain),
@@ -252,7 +264,22 @@ impl Archive {
                 Err(error) => _ = archive.unreadable.insert(run, error),
             }
         }
+        let bases = Vec::from_iter(archive.longest().into_iter().map(Chain::base));
+        let mut notes =
+            stream::iter(bases).map(async |base| place.children(&base.outdated()).await).buffered(AT_ONCE);
+        while let Some(names) = notes.next().await {
+            archive.outdated.extend(names?.iter().filter_map(|name| RunId::parse(name)));
+        }
         Ok(archive)
+    }
+
+    /// Fails if somebody has taken away the label, without which nothing in the place can be read.
+    pub async fn check_label(place: &Place) -> Result<()> {
+        ensure!(
+            place.has(LABEL).await?,
+            "{place}/{LABEL} has been deleted, so nothing there can be restored; give a new place"
+        );
+        Ok(())
     }
 
     /// The archive of this cluster. An empty place becomes one.
@@ -277,7 +304,7 @@ impl Archive {
     }
 
     pub fn latest(&self) -> Option<&Chain> {
-        self.chains.values().max_by_key(|chain| chain.last)
+        self.chains.values().max_by_key(|chain| (!self.outdated.contains(&chain.base()), chain.last))
     }
 
     /// The longest chain on each base, the oldest first.

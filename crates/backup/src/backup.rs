@@ -164,6 +164,7 @@ impl Backup {
 
     /// A new chain if this one is to end, and else nothing after a while.
     async fn successor(&self, chain: &Chain) -> Result<Option<Run>> {
+        Archive::check_label(&self.place).await?;
         if !is_long(chain)
             && !chain.is_closed(&self.place).await?
             && self.place.has(&chain.base().base()).await?
@@ -212,6 +213,8 @@ impl Backup {
     /// Archives up to a new mark: from the end of `parent`, or else from a new base.
     pub(crate) async fn run(&self, parent: Option<&Chain>) -> Result<Run> {
         let (Self { nodes, source, place, open_for_ms, .. }, id) = (self, RunId::new());
+        let earlier =
+            if parent.is_none() { Archive::of_cluster(place, nodes.id()).await?.chains } else { [].into() };
         let start = source.now().await?;
         let cursor: Cursor = match parent {
             Some(parent) => parent.cursor.parse()?,
@@ -224,6 +227,10 @@ impl Backup {
         chain.links.push((id, 0));
         chain.open_for_ms = *open_for_ms;
         let mut run = Run::new(self, id, chain, cursor, Openness::check(nodes).await?);
+        // Timestamps go back only with the cluster's disks.
+        for chain in earlier.values().filter(|chain| chain.last > start.timestamp()) {
+            place.note(&id.outdating(chain.base())).await?;
+        }
         let filled = self.fill(&mut run, parent, start.timestamp()).await;
         // Once a head has been sent it may arrive, and another run may add to it. What is left here, pruning deletes.
         if filled.is_err() && run.heads == 0 {
@@ -326,6 +333,7 @@ impl Run {
     /// Notes that it has finished, unless pruning has come first.
     async fn confirm(&self) -> Result<()> {
         let Self { id, chain, place, heads, .. } = self;
+        Archive::check_label(place).await?;
         ensure!(!chain.is_closed(place).await?, Pruned);
         place.note(&id.finishing(*heads)).await?;
         ensure!(!chain.is_closed(place).await?, Pruned);

@@ -129,8 +129,8 @@ impl Client {
         if let Some(flaw) = command.flaw(false) {
             return Err(Error::Rejected(flaw.into()));
         }
-        let shards = self.shards_of(command.key_slots.slots.iter().copied());
-        match self.request(|encoding, output| command.encode(encoding, output), None, shards).await {
+        let slots = command.key_slots.slots.iter().copied();
+        match self.request(|encoding, output| command.encode(encoding, output), None, slots).await {
             error @ Reply::Error(_) => Err(Error::of(error)),
             reply => Ok(reply),
         }
@@ -146,11 +146,9 @@ impl Client {
 
     /// Runs `transaction` exactly once, under a token of the client's making.
     pub async fn commit(&self, transaction: &Transaction) -> Result<Outcome, Error> {
-        // A key without a tag is its own tag, and may be too long to fit in a token beside the rest.
-        let tag = Some(&transaction.key_slots.tag[..]).filter(|tag| tag.len() <= 1_024).unwrap_or_default();
-        let mut name = [b"{", tag, b"}"].concat();
+        let (mut name, tag) = (Vec::with_capacity(64), transaction.key_slots.tag());
         let number = self.shared.tokens_made.fetch_add(1, Ordering::Relaxed);
-        write!(name, "{:x}-{number:x}", self.shared.name).expect("a Vec takes any write");
+        write!(name, "{{{tag}}}{:x}-{number:x}", self.shared.name).expect("a Vec takes any write");
         self.commit_as(transaction, &Token::new(name)).await
     }
 
@@ -165,13 +163,13 @@ impl Client {
         }
         let encode = |encoding, output: &mut _| transaction.encode(token, encoding, output);
         let slots = transaction.key_slots.slots.iter().copied().chain([slot_of(token.name())]);
-        Outcome::of(self.request(encode, Some(token), self.shards_of(slots)).await)
+        Outcome::of(self.request(encode, Some(token), slots).await)
     }
 
     /// Whether the transaction under `token` committed. If it has not, it now never will. An error tells nothing of it.
     pub async fn settle(&self, token: &Token) -> Result<bool, Error> {
         let encode = |_, output: &mut _| token.encode(b"OUTCOME", output);
-        match self.request(encode, None, self.shards_of([slot_of(token.name())])).await {
+        match self.request(encode, None, [slot_of(token.name())].into_iter()).await {
             Reply::Status(status) if status == "COMMITTED" => Ok(true),
             Reply::Status(status) if status == "ABORTED" => Ok(false),
             other => Err(Error::of(other)),
@@ -196,13 +194,13 @@ impl Client {
         shards
     }
 
-    /// Sends a request by way of `shards[0]` until it is answered, or may truthfully be called refused or rejected. One that
+    /// Sends a request by way of the first slot's shard until it is answered, or may truthfully be called refused or rejected. One that
     /// writes has a `token`.
     async fn request(
         &self,
         encode: impl Fn(ScriptEncoding, &mut Vec<u8>),
         token: Option<&Token>,
-        shards: SmallVec<[ShardId; 8]>,
+        slots: impl Iterator<Item = u16> + Clone,
     ) -> Reply {
         let encode = |encoding| {
             let mut output = Vec::new();
@@ -214,18 +212,24 @@ impl Client {
             return Reply::Error("ERR the request is too large".into());
         }
         let writes = token.inspect(|token| token.begin_call()).is_some();
-        let takes_witnesses = self.has_witnesses && !writes && shards.len() == 1;
-        let spawn = || Route::spawn(self.map(), shards[0]);
-        let route = self.shard(shards[0]).route.get_or_init(spawn);
-        let budgets = || shards.iter().map(|&shard| &self.shard(shard).budget);
+        let slot = slots.clone().next().unwrap_or(0);
         let deadline = Instant::now() + self.retry_timeout;
         let (mut in_doubt, mut has_committed) = (false, false);
         let mut backoff = FIRST_BACKOFF;
         loop {
-            let response =
-                route.send(Request { encoded: encoded.clone(), writes, takes_witnesses, deadline }).await;
+            let shards = self.shards_of(slots.clone());
+            let takes_witnesses = self.has_witnesses && !writes && shards.len() == 1;
+            let spawn = || Route::spawn(self.map(), shards[0]);
+            let route = self.shard(shards[0]).route.get_or_init(spawn);
+            let budgets = || shards.iter().map(|&shard| &self.shard(shard).budget);
+            let response = route
+                .send(Request { encoded: encoded.clone(), slot, writes, takes_witnesses, deadline })
+                .await;
             // Once a copy has been lost track of, only the token can say what happened: keep asking.
             in_doubt |= writes && response.resent;
+            if response.has_moved {
+                continue;
+            }
             if encoding == ScriptEncoding::Digest && response.reply.is_no_script() {
                 (encoding, encoded) = (ScriptEncoding::Source, encode(ScriptEncoding::Source));
                 continue;
@@ -257,7 +261,7 @@ impl Client {
                 let mut outcome = Vec::new();
                 token.encode(b"OUTCOME", &mut outcome);
                 match route
-                    .send(Request { encoded: outcome.into(), writes, takes_witnesses, deadline })
+                    .send(Request { encoded: outcome.into(), slot, writes, takes_witnesses, deadline })
                     .await
                     .reply
                 {

@@ -1,7 +1,9 @@
 //! Commands, and the slots of their keys.
 
+use std::sync::LazyLock;
+
 use skein_data::limits::MAX_STEPS;
-use skein_data::slot_of;
+use skein_data::{SLOTS, slot_of};
 use smallvec::SmallVec;
 
 use crate::encode::{put_length, put_word};
@@ -117,15 +119,10 @@ impl Script {
 pub(crate) struct KeySlots {
     /// The keys' slots, the first key's first.
     pub slots: SmallVec<[u16; 8]>,
-    /// The hash tag of the first key, so that a token can be put on the same shard.
-    pub tag: SmallVec<[u8; 24]>,
 }
 
 impl KeySlots {
     pub fn touch(&mut self, key: &[u8]) {
-        if self.slots.is_empty() {
-            self.tag.extend_from_slice(tag_of(key));
-        }
         let slot = slot_of(key);
         if self.slots.last() != Some(&slot) {
             self.slots.push(slot);
@@ -133,17 +130,22 @@ impl KeySlots {
     }
 
     pub fn extend(&mut self, other: &Self) {
-        if self.slots.is_empty() {
-            self.tag.clone_from(&other.tag);
-        }
         self.slots.extend_from_slice(&other.slots);
     }
-}
 
-fn tag_of(key: &[u8]) -> &[u8] {
-    let after_brace = key.splitn(2, |&byte| byte == b'{').nth(1).unwrap_or_default();
-    match after_brace.iter().position(|&byte| byte == b'}') {
-        Some(length) if length > 0 => &after_brace[..length],
-        _ => key,
+    /// A hash tag of the first key's slot. The key itself may not fit in braces.
+    pub fn tag(&self) -> u32 {
+        static TAGS: LazyLock<Vec<u32>> = LazyLock::new(|| {
+            let (mut tags, mut lacking, mut tag) = (vec![0; SLOTS.into()], SLOTS, 0_u32);
+            while lacking > 0 {
+                tag += 1;
+                let known = &mut tags[usize::from(slot_of(tag.to_string().as_bytes()))];
+                if *known == 0 {
+                    (*known, lacking) = (tag, lacking - 1);
+                }
+            }
+            tags
+        });
+        TAGS[usize::from(self.slots.first().copied().unwrap_or(0))]
     }
 }

@@ -212,13 +212,19 @@ impl ClusterMap {
 }
 
 /// Searches among the nodes that others name, once they say that the shard has left, or has a server that has not been `tried`.
-pub(crate) async fn search_elsewhere(map: ClusterMap, shard: ShardId, tried: Arc<[String]>) -> Found {
+/// Meanwhile the map learns of slots that have moved. A route that `is_linked` needs only that.
+pub(crate) async fn search_elsewhere(
+    map: ClusterMap,
+    shard: ShardId,
+    tried: Arc<[String]>,
+    is_linked: bool,
+) -> Found {
     let ((tip, mut tips), credentials) = (mpsc::channel(1), map.credentials().cloned());
     let asking = map.ask_around(shard, tried.clone(), tip.clone());
     let searching = async {
         loop {
             let named = tips.recv().await.expect("it has a sender itself");
-            if named.iter().any(|node| !tried.contains(node)) {
+            if !is_linked && named.iter().any(|node| !tried.contains(node)) {
                 return search(named, credentials, Goal::First, (tip, tips)).await;
             }
         }

@@ -43,6 +43,8 @@ const TICK: Duration = Duration::from_millis(10);
 #[derive(Debug)]
 pub(crate) struct Request {
     pub encoded: Bytes,
+    /// The slot for whose sake it takes this route.
+    pub slot: u16,
     /// A request that writes cannot be refused here once it has been sent.
     pub writes: bool,
     /// It is a read that [witnesses](crate::witnesses) may confirm.
@@ -57,11 +59,13 @@ pub(crate) struct Response {
     pub reply: Reply,
     /// A copy went out on a link that was then lost. A refusal says nothing about that copy.
     pub resent: bool,
+    /// The shard is silent, and has given the request's slot to another.
+    pub has_moved: bool,
 }
 
 impl Response {
     fn refusal(why: &str) -> Self {
-        Self { reply: Reply::Error(format!("REFUSED {why}")), resent: false }
+        Self { reply: Reply::Error(format!("REFUSED {why}")), resent: false, has_moved: false }
     }
 }
 
@@ -76,7 +80,7 @@ struct Pending {
 
 impl Pending {
     fn answer(self, reply: Reply) {
-        let _ = self.caller.send(Response { reply, resent: self.copies_sent > 1 });
+        let _ = self.caller.send(Response { reply, resent: self.copies_sent > 1, has_moved: false });
     }
 }
 
@@ -320,6 +324,9 @@ impl RouteTask {
         if silent || !self.unsent.is_empty() {
             self.refuse_overdue(now, silent);
         }
+        if silent {
+            self.return_moved();
+        }
         let leads = self.link.as_ref().is_some_and(|link| link.status.leads);
         if leads && !silent {
             if self.search.take().is_some() {
@@ -344,6 +351,16 @@ impl RouteTask {
         self.unsent.retain(|id| self.pending.contains_key(id));
     }
 
+    /// Gives back the requests that need not wait for this shard.
+    fn return_moved(&mut self) {
+        let Some((map, shard)) = &self.map else { return };
+        for (_, pending) in self.pending.extract_if(|_, pending| map.owner(pending.request.slot) != *shard) {
+            let refusal = Response::refusal("the slot has moved");
+            let _ =
+                pending.caller.send(Response { resent: pending.copies_sent > 0, has_moved: true, ..refusal });
+        }
+    }
+
     fn start_search(&mut self) {
         let goal = match (&self.link, self.ballot) {
             (Some(link), ballot) => {
@@ -354,8 +371,9 @@ impl RouteTask {
         };
         self.search.get_or_insert_with(|| {
             let at_home = search(self.replicas.clone(), self.credentials.clone(), goal, mpsc::channel(1));
-            let elsewhere = self.map.clone().filter(|_| self.link.is_none());
-            let elsewhere = elsewhere.map(|(map, shard)| search_elsewhere(map, shard, self.replicas.clone()));
+            let (tried, is_linked) = (self.replicas.clone(), self.link.is_some());
+            let elsewhere =
+                self.map.clone().map(|(map, shard)| search_elsewhere(map, shard, tried, is_linked));
             Box::pin(async {
                 tokio::select! {
                     found = at_home => found,
@@ -440,6 +458,7 @@ mod tests {
         let [answered, _ignored] = [(); 2].map(|()| {
             let request = Request {
                 encoded: "PING\r\n".into(),
+                slot: 0,
                 writes: true,
                 takes_witnesses: false,
                 deadline: Instant::now(),
@@ -459,7 +478,7 @@ mod tests {
             task.former.as_mut().unwrap().link.transfer().await.unwrap();
             task.dispatch_former_replies().unwrap();
         }
-        assert!(matches!(answered.await.unwrap(), Response { reply: Reply::Integer(7), resent: false }));
+        assert!(matches!(answered.await.unwrap(), Response { reply: Reply::Integer(7), resent: false, .. }));
         assert_eq!(task.pending[&1].copies_sent, 1);
         task.tick(Instant::now() + SILENCE);
         task.send_unsent();
@@ -473,6 +492,7 @@ mod tests {
         let mut task = RouteTask::new([address.clone()].into(), None, watch::channel(String::new()).0);
         let request = Request {
             encoded: vec![0; 1_000_000].into(),
+            slot: 0,
             writes: true,
             takes_witnesses: false,
             deadline: Instant::now(),

@@ -33,8 +33,10 @@ const TIME_ERROR_MS: u64 = 2;
 
 /// When a transaction reached the first of its shards, at the latest.
 pub(crate) fn time_of(parts: &[(ShardId, Change)]) -> u64 {
-    let error_ms = if is_reading(parts) { 0 } else { TIME_ERROR_MS };
-    parts.iter().map(|(_, change)| change.unix_ms + error_ms).min().unwrap_or(0)
+    let dated_ms = parts.iter().map(|(_, change)| change.unix_ms).min().unwrap_or(0);
+    // One that has waited is dated afterwards. But no timestamp is below the microseconds of a wall clock that has proposed it.
+    let proposed_ms = parts[0].1.timestamp.counter / 1_000;
+    if is_reading(parts) { dated_ms } else { dated_ms.min(proposed_ms) + TIME_ERROR_MS }
 }
 
 /// Where a replay ends.

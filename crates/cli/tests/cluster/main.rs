@@ -48,6 +48,7 @@ mod replies;
 mod returning;
 mod rollbacks;
 mod rolling;
+mod rust_client;
 mod scripts;
 #[cfg(target_os = "linux")]
 mod seals;

@@ -9,7 +9,7 @@ use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use super::{Place, export};
-use crate::harness::{Cluster, ok, preloading, succeeds};
+use crate::harness::{Cluster, ok, preloading, succeeds, text};
 
 /// Two shards with a session each, and a way to move the clock of the second.
 fn start() -> (Cluster, [String; 2], impl Fn(i64)) {
@@ -54,5 +54,25 @@ fn a_restore_has_the_lifetimes_of_keys_that_have_moved_meanwhile() {
             let left = restored.ask("s0a", &[format!("TTL {key}")]);
             assert!(matches!(left, Reply::Integer(3_000..3_660)), "{key} has {left:?} after {offset_s}");
         }
+    }
+}
+
+#[test]
+fn a_backup_after_a_rollback_is_the_latest_although_its_timestamps_are_lower() {
+    let ((cluster, [_, session], set_clock), place) = (start(), Place::folder());
+    let wrong = cluster.local.clone().with_program(cluster.scratch.path().join("skein"));
+    cluster.roll_back_after(|| {
+        wrong.fault(Fault::Restart, "s1a").unwrap();
+        cluster.wait_until(ClusterStatus::is_healthy);
+        set_clock(7_200);
+        assert_eq!(cluster.ask("s0a", &[format!("SET {session} undone")]), ok());
+        set_clock(0);
+        succeeds(&mut place.backup(&cluster, ""));
+    });
+    for (value, options) in [("bob", "--full"), ("cy", "")] {
+        assert_eq!(cluster.ask("s0a", &[format!("SET {session} {value}")]), ok());
+        assert!(!succeeds(&mut place.backup(&cluster, options)).contains("cannot be incremental"));
+        succeeds(&mut place.command("prune-backup --keep 0s --from"));
+        assert_eq!(place.restore(1, "").ask("s0a", &[format!("GET {session}")]), text(value));
     }
 }

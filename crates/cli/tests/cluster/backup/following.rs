@@ -96,3 +96,11 @@ fn no_moment_behind_a_transaction_in_doubt_is_offered() {
     let lacking_ms = answered_ms[has as usize];
     assert!(lacking_ms + 100 >= moment_ms, "{moment_ms} lacks a write of {lacking_ms}");
 }
+
+#[test]
+fn it_ends_with_an_error_once_its_place_cannot_be_read() {
+    let (cluster, place) = (Cluster::start(1), Place::folder());
+    let mut following = place.follow(&cluster);
+    std::fs::remove_file(format!("{}/skein-backup", place.name)).unwrap();
+    eventually("its end", || following.0.try_wait().unwrap().is_some_and(|status| !status.success()));
+}

@@ -1,0 +1,48 @@
+//! The Rust client needs only the shards of a request's keys.
+
+use skein_client::{Client, Command, Reply};
+use skein_cluster::{Fault, Spec};
+use tokio::runtime::Runtime;
+
+use crate::harness::{Cluster, TIMEOUT};
+
+fn start() -> (Cluster, Runtime) {
+    (Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 2), Runtime::new().unwrap())
+}
+
+fn connect(cluster: &Cluster, runtime: &Runtime) -> Client {
+    runtime
+        .block_on(Client::connect([cluster.node("s1a").client.to_string()]))
+        .unwrap()
+        .with_retry_timeout(TIMEOUT)
+}
+
+fn increment(client: &Client, key: &str, runtime: &Runtime) -> Reply {
+    let write = async { tokio::time::timeout(TIMEOUT, client.write(Command::new("INCR").key(key))).await };
+    runtime.block_on(write).expect("it waits for another shard").unwrap()
+}
+
+#[test]
+fn a_key_that_has_moved_while_the_client_was_idle_does_not_wait_for_its_former_shard() {
+    for fault in [Fault::Pause, Fault::Kill] {
+        let (cluster, runtime) = start();
+        let (key, [used, unused]) = (cluster.key(0, "count"), [(); 2].map(|()| connect(&cluster, &runtime)));
+        assert_eq!(increment(&used, &key, &runtime), Reply::Integer(1));
+        cluster.move_slots("0-16383", 1);
+        cluster.fault(fault, "s0a");
+        assert_eq!(increment(&used, &key, &runtime), Reply::Integer(2));
+        assert_eq!(increment(&unused, &key, &runtime), Reply::Integer(3));
+    }
+}
+
+#[test]
+fn the_token_of_any_key_is_on_its_shard() {
+    let (cluster, runtime) = start();
+    let client = connect(&cluster, &runtime);
+    cluster.fault(Fault::Kill, "s0a");
+    for stem in ["memo({})".to_owned(), "a}b".to_owned(), "k".repeat(2_000)] {
+        let keys =
+            (0..).map(|n| format!("{stem}{n}")).filter(|key| client.map().shard_of(key.as_bytes()) == 1);
+        keys.take(8).for_each(|key| assert_eq!(increment(&client, &key, &runtime), Reply::Integer(1)));
+    }
+}
