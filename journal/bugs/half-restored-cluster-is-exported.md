@@ -16,6 +16,6 @@ Only transactions meet a closed shard. Pieces, ticks and marks do not, and the r
 A run, which an export is too, fails at its start if a restore is awaited or unfinished. It looks again before each head that it saves. Then a single backup fails, and a following one saves nothing until it takes a new base.
 
 That costs a request to each replica of one shard for each save, and none on a cluster that has been restored. Asking all nodes would let one silent node delay every save by 2 s, and [asking only a leader](silent-leader-stalls-a-following-backup.md) did so once.
-If no node answers, the head is saved, for the last changes of a lost cluster matter most. So a cluster that is closed and lost between two saves can leave one such head.
+If no node answers, the head is saved, for the last changes of a lost cluster matter most. Such a head has what clients last saw, since a restore's rows are in no change. A base can have them, so it waits for a leader's word.
 
-The test is `no_backup_or_export_has_a_moment_of_an_unfinished_restore`.
+The tests are `no_backup_or_export_has_a_moment_of_an_unfinished_restore`, `a_followed_cluster_that_is_lost_during_a_restore_leaves_none_of_its_rows`, and the one in `openness.rs`.

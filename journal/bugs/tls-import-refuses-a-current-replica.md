@@ -1,6 +1,6 @@
-# An import by TLS refuses a replica that replicates without TLS
+# An import by TLS refused a replica that replicates without TLS
 
-Status: open. Found by a model testing the fixes to imports. 0.2.0 does not have it.
+Status: fixed. Found by a model testing the fixes to imports, and no release had it.
 
 ## How it showed
 
@@ -8,12 +8,12 @@ Status: open. Found by a model testing the fixes to imports. 0.2.0 does not have
 
 ## Cause
 
-It [asks the master for its offset](import-copies-a-stale-replica.md), by TLS, at the port that the replica names, which is the plain one.
+It [asks the master for its offset](import-copies-a-stale-replica.md), and did so by TLS at the port that the replica names, which was the plain one.
 
 ## Fix
 
-None yet. Asking without TLS would expose the password.
+It asks each replica whether it replicates by TLS, and its master in the same way. It sends no password in the clear, so a master that needs one there gives an error at once.
 
 ## Test
 
-`testing/known-bugs/tls-import-refuses-a-current-replica.py`, which is expected to fail.
+`a_replica_is_copied_by_tls_however_it_replicates_and_no_password_goes_in_the_clear`.

@@ -42,6 +42,7 @@ impl Delivery {
         let mut change =
             Change::of(part, (proposed.window, decision.timestamp), &decision.verdicts, writes, store)?;
         change.index = *index;
+        change.name_shards(&proposed.destinations);
         Some(change)
     }
 

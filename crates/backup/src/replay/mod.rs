@@ -2,6 +2,7 @@
 //!
 //! First the changes are sorted by slot, leaving out those that the slot's piece has already. Then each piece is read, and gets the rest.
 
+mod cut;
 mod fills;
 mod rows;
 mod sorter;
@@ -13,8 +14,10 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use skein_data::{Change, Moment, SLOTS, ShardId, Timestamp};
+use skein_data::{Moment, SLOTS};
 
+use self::cut::Cutter;
+pub(crate) use self::cut::{Cut, time_of};
 pub(crate) use self::fills::{Fills, Owners};
 pub(crate) use self::rows::PieceRows;
 use self::sorter::Sorter;
@@ -27,36 +30,6 @@ const SEGMENTS_AHEAD: usize = 8;
 
 /// How many pieces are checked at once.
 const CHECKERS: usize = 8;
-
-/// A change's time can be this much before its leader's wall clock, since the leader ignores smaller shifts between its two clocks.
-const TIME_ERROR_MS: u64 = 2;
-
-/// When a transaction reached the first of its shards, at the latest.
-pub(crate) fn time_of(parts: &[(ShardId, Change)]) -> u64 {
-    let dated_ms = parts.iter().map(|(_, change)| change.unix_ms).min().unwrap_or(0);
-    // One that has waited is dated afterwards. But no timestamp is below the microseconds of a wall clock that has proposed it.
-    let proposed_ms = parts[0].1.timestamp.counter / 1_000;
-    if is_reading(parts) { dated_ms } else { dated_ms.min(proposed_ms) + TIME_ERROR_MS }
-}
-
-/// Where a replay ends.
-#[derive(Clone, Copy)]
-pub(crate) enum Cut {
-    /// At this timestamp.
-    At(Timestamp),
-    /// Before the first transaction that came after this Unix time.
-    Until(u64),
-}
-
-impl Cut {
-    fn has(self, parts: &Parts) -> bool {
-        match self {
-            // A restore that is resumed names only its last transaction.
-            Self::At(last) => is_reading(parts) || parts[0].1.timestamp <= last,
-            Self::Until(ms) => time_of(parts) <= ms,
-        }
-    }
-}
 
 /// A chain whose changes have been sorted.
 pub(crate) struct Replay {
@@ -87,26 +60,17 @@ impl Replay {
     pub async fn new(place: &Place, chain: &Chain, cut: Cut, progress: &Progress) -> Result<Arc<Self>> {
         progress.say("Sorting the changes");
         let pieces = chain.pieces(place).await?;
-        let (mut sorter, mut last) = (Sorter::new(&pieces)?, Timestamp::default());
+        let (mut sorter, mut cutter) = (Sorter::new(&pieces)?, Cutter::new(cut));
         let segments = stream::iter(chain.segments()).map(async |name| place.get_all::<Parts>(&name).await);
         let mut segments = segments.buffered(SEGMENTS_AHEAD);
         // Segments beyond the cut are read too, since other moments of the chain need them.
-        let mut is_before_cut = true;
         while let Some(segment) = segments.try_next().await? {
-            for parts in segment {
-                match (is_before_cut && cut.has(&parts), is_reading(&parts)) {
-                    (true, false) => {
-                        sorter.add(&parts)?;
-                        last = parts[0].1.timestamp;
-                    }
-                    (true, true) => sorter.add_reading(&parts),
-                    (false, false) => is_before_cut = false,
-                    (false, true) => {}
-                }
+            for parts in segment.iter().filter(|parts| cutter.takes(parts)) {
+                if is_reading(parts) { sorter.add_reading(parts) } else { sorter.add(parts)? }
             }
         }
         Ok(Arc::new(Self {
-            moment: Moment { run: chain.base().0, last },
+            moment: Moment { run: chain.base().0, last: cutter.last() },
             pieces,
             place: place.clone(),
             sorter,

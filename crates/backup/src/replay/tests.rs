@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use skein_data::{
-    Handover, Key, ListOp, MapStore, Op, Part, Records, RowsBuilder, Space, Step, Token, TokenUse,
-    TokenWindow, Value, apply_alone, slot_of,
+    Change, Handover, Key, ListOp, MapStore, Op, Part, Records, RowsBuilder, ShardId, Space, Step, Timestamp,
+    Token, TokenUse, TokenWindow, Value, apply_alone, slot_of,
 };
 use skein_format::PieceSource;
 
@@ -163,20 +163,4 @@ async fn any_pieces_and_the_changes_give_the_rows_of_a_later_moment() -> Result<
         check(seed).await?;
     }
     Ok(())
-}
-
-#[test]
-fn a_cut_by_time_has_no_transaction_that_may_have_been_sent_later() {
-    let mut change = Change::default();
-    (change.index, change.unix_ms, change.timestamp.counter) = (1, 1_000, 5_000_000);
-    let parts = vec![(0, change)];
-    assert_eq!([1_001, 1_002].map(|ms| Cut::Until(ms).has(&parts)), [false, true]);
-}
-
-#[test]
-fn a_cut_by_time_does_not_end_at_a_transaction_that_was_dated_after_an_outage() {
-    let mut change = Change::default();
-    (change.index, change.unix_ms, change.timestamp.counter) = (1, 6_000, 1_000_999);
-    let parts = vec![(0, change)];
-    assert_eq!([1_000, 1_002].map(|ms| Cut::Until(ms).has(&parts)), [false, true]);
 }

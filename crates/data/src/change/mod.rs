@@ -11,11 +11,12 @@ mod pending;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::executor::format_integer;
 use crate::{
-    Blob, Control, ControlOp, Handover, Key, Part, Record, RestoreStage, Space, Timestamp, TokenWindow,
-    Value, Verdict, Version, View, Write,
+    Blob, Control, ControlOp, Handover, Key, Part, Record, RestoreStage, ShardId, Space, Timestamp,
+    TokenWindow, Value, Verdict, Version, View, Write,
 };
 
 /// What one transaction, or one batch, has changed on one shard. The rows that a move copies and deletes are no change.
@@ -37,7 +38,7 @@ pub struct Change {
     pub restores: bool,
     /// What it has done to keys, in order.
     pub edits: Vec<Edit>,
-    /// The writes that do not follow from the edits.
+    /// The writes that do not follow from the edits. The last may be no row, and name [the transaction's shards](Self::shards).
     writes: Vec<Write>,
 }
 
@@ -145,6 +146,18 @@ impl Change {
         (change.flushes || !change.edits.is_empty() || !change.writes.is_empty()).then_some(change)
     }
 
+    /// Notes all shards of its transaction. That goes under a key of no slot, which the readers of every release pass over.
+    pub fn name_shards(&mut self, shards: &[ShardId]) {
+        let name = SmallVec::<[u8; 16]>::from_iter(shards.iter().flat_map(|shard| shard.to_le_bytes()));
+        self.writes.push((Key { space: Space::All, name: Blob::new(&name) }, None));
+    }
+
+    /// All shards of its transaction, also those that it has only read. Release 0.2.0 does not record them.
+    pub fn shards(&self) -> Option<impl Iterator<Item = ShardId>> {
+        let (key, _) = self.writes.last().filter(|(key, _)| key.space == Space::All)?;
+        Some(key.name.as_chunks().0.iter().copied().map(ShardId::from_le_bytes))
+    }
+
     fn keys_only_added_to(&self) -> BTreeSet<&Blob> {
         let keys = |adds| {
             let edits = self.edits.iter().filter(move |edit| matches!(edit.op, EditOp::Add(_)) == adds);
@@ -172,6 +185,7 @@ impl Change {
                 };
                 Some((Key::data(edit.key.clone()), row))
             });
-        implied.chain(self.writes.iter().map(|(key, record)| (key.clone(), Row::Write(record.clone()))))
+        let stored = self.writes.iter().filter(|(key, _)| key.space != Space::All);
+        implied.chain(stored.map(|(key, record)| (key.clone(), Row::Write(record.clone()))))
     }
 }

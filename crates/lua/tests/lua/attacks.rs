@@ -81,7 +81,6 @@ fn attacks_fail_with_a_tenth_of_a_large_budget() {
 }
 
 #[test]
-#[ignore = "takes a minute"]
 fn attacks_fail_with_a_large_budget() {
     attack(LARGE, 2_000_000);
 }

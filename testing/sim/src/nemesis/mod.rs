@@ -185,8 +185,8 @@ impl Nemesis {
         // Few other workloads have lifetimes on two shards of one transaction.
         let theme = if seed % 16 == 15 { Theme::Lifetimes } else { theme };
         let theme = if seed % 8 == 6 && theme == Theme::Drawn { Theme::Contention } else { theme };
-        // As on a crowded machine. Such long rounds would leave fewer spans of lifetimes to check.
-        if seed.is_multiple_of(3) && theme != Theme::Lifetimes {
+        // As on a crowded machine. Such long rounds leave fewer spans of lifetimes to check, so those get them in every other 4,096 seeds.
+        if seed.is_multiple_of(3) && (theme != Theme::Lifetimes || seed & 4_096 != 0) {
             conditions.lateness_us = conditions.lateness_us.map(|_| 1_000);
         }
         let sequence = match theme {

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::Duration;
 
+use skein_check::unix_ms;
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
@@ -75,4 +76,23 @@ fn a_backup_after_a_rollback_is_the_latest_although_its_timestamps_are_lower() {
         succeeds(&mut place.command("prune-backup --keep 0s --from"));
         assert_eq!(place.restore(1, "").ask("s0a", &[format!("GET {session}")]), text(value));
     }
+}
+
+#[test]
+fn a_restore_until_a_time_has_all_earlier_writes_while_timestamps_are_ahead() {
+    let ((cluster, [quiet, _], set_clock), place) = (start(), Place::folder());
+    let increment = [format!("INCR {}", cluster.key(1, "count"))];
+    succeeds(&mut place.backup(&cluster, ""));
+    set_clock(7_200);
+    succeeds(&mut place.backup(&cluster, ""));
+    set_clock(0);
+    (1..=20).for_each(|count| assert_eq!(cluster.ask("s0a", &increment), Reply::Integer(count)));
+    sleep(Duration::from_millis(100));
+    let until_ms = unix_ms();
+    sleep(Duration::from_millis(100));
+    assert_eq!(cluster.ask("s0a", &[format!("SET {quiet} mistake")]), ok());
+    succeeds(&mut place.backup(&cluster, ""));
+    let restored = place.restore(1, &format!("--until {until_ms}"));
+    assert_eq!(restored.ask("s0a", &increment), Reply::Integer(21));
+    assert_eq!(restored.ask("s0a", &[format!("GET {quiet}")]), text("ann"));
 }
