@@ -14,6 +14,7 @@ jobs:
     timeout-minutes: 90
     steps:
       - uses: actions/checkout@v4
+        with: { fetch-depth: 0 }
       # The stock clients need newer versions than the distribution has.
       - uses: actions/setup-go@v5
         with: { go-version: "1.26", cache: false }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
+use crate::map::Listing;
 use crate::search::{ASK_TIMEOUT, ask};
 use crate::stagger::first_success;
 use crate::{Connection, Credentials};
@@ -32,9 +33,10 @@ impl Contacts {
         self.0.lock().expect("nothing panics with this lock").clone()
     }
 
-    /// Follows the servers of one shard, by asking one of them. The others can be found from there once they are needed.
+    /// Follows the servers of one shard, by asking one of them. The others can be found from there once they are needed. It takes in all
+    /// servers whenever slots have moved, since that shard may be about to leave.
     pub async fn keep_in_touch(self: Arc<Self>, first: Connection, credentials: Option<Credentials>) {
-        let mut kept = Some(first);
+        let (mut kept, mut owners) = (Some(first), None);
         loop {
             sleep(ASK_EVERY).await;
             let mut answer = None;
@@ -53,6 +55,13 @@ impl Contacts {
             }
             if let Some((connection, status)) = answer {
                 status.replicas.iter().for_each(|replicas| self.note(replicas.iter()));
+                if status.owners != owners
+                    && let Ok(Ok((listing, _))) =
+                        timeout(ASK_TIMEOUT, Listing::ask(connection.address(), credentials.as_ref())).await
+                {
+                    self.note(listing.servers());
+                    owners = status.owners;
+                }
                 kept = Some(connection);
             }
         }

@@ -45,14 +45,14 @@ struct Shards {
 }
 
 /// A reply to `CLUSTER SHARDS`.
-struct Listing {
+pub(crate) struct Listing {
     owners: Vec<ShardId>,
     /// A shard that has left has none.
     replicas: Vec<Arc<[String]>>,
 }
 
 impl Listing {
-    async fn ask(node: &str, credentials: Option<&Credentials>) -> Result<(Self, Connection), Error> {
+    pub async fn ask(node: &str, credentials: Option<&Credentials>) -> Result<(Self, Connection), Error> {
         let mut connection = Connection::open_as(node, credentials).await?;
         let reply = connection.call(&[Command::new("CLUSTER").arg("SHARDS").arg("STANDALONE")]).await?;
         Ok((Self::parse(&reply).ok_or(Error::Unexpected(reply))?, connection))
@@ -73,6 +73,10 @@ impl Listing {
             replicas.push(nodes);
         }
         Some(Self { owners: owners.into_iter().collect::<Option<_>>()?, replicas })
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = &String> {
+        self.replicas.iter().flat_map(|replicas| replicas.iter())
     }
 
     /// The nodes that stand in for those of a shard that has left. Any node serves any key.
@@ -153,7 +157,7 @@ impl ClusterMap {
     }
 
     fn take_in(&self, listing: &Listing) {
-        self.contacts.note(listing.replicas.iter().flat_map(|replicas| replicas.iter()));
+        self.contacts.note(listing.servers());
         for (shard, replicas) in (0..).zip(&listing.replicas) {
             let replicas = if replicas.is_empty() { listing.stand_ins() } else { replicas };
             self.shards.replicas.get(shard).get_or_init(|| replicas.clone());

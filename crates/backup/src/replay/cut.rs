@@ -12,14 +12,18 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::archive::{Parts, is_reading};
 
 /// A change's time can be this much before its leader's wall clock, since the leader ignores smaller shifts between its two clocks.
-const TIME_ERROR_MS: u64 = 2;
+pub(super) const TIME_ERROR_MS: u64 = 2;
+
+/// No timestamp is below the microseconds of a wall clock that has proposed it.
+pub(super) fn proposed_ms(change: &Change) -> u64 {
+    change.timestamp.counter / 1_000
+}
 
 /// When a transaction reached the first of its shards, at the latest.
 pub(crate) fn time_of(parts: &[(ShardId, Change)]) -> u64 {
     let dated_ms = parts.iter().map(|(_, change)| change.unix_ms).min().unwrap_or(0);
-    // One that has waited is dated afterwards. But no timestamp is below the microseconds of a wall clock that has proposed it.
-    let proposed_ms = parts[0].1.timestamp.counter / 1_000;
-    if is_reading(parts) { dated_ms } else { dated_ms.min(proposed_ms) + TIME_ERROR_MS }
+    // One that has waited is dated afterwards.
+    if is_reading(parts) { dated_ms } else { dated_ms.min(proposed_ms(&parts[0].1)) + TIME_ERROR_MS }
 }
 
 /// Where a replay ends.

@@ -10,12 +10,13 @@ use anyhow::{Context, Result};
 use skein_data::{Change, Key, Record, Row, ShardId, Space};
 use skein_format::{Index, PieceSource};
 
+use super::cut::{TIME_ERROR_MS, proposed_ms};
 use super::spill::Spill;
 use crate::archive::{Parts, Piece};
 
 pub(super) struct Sorter {
     slots: Vec<Slot>,
-    /// How far each shard's time is ahead of Unix time, as of this block of its log.
+    /// How far each shard's time is ahead of Unix time, and the last block of its log that a piece has.
     offsets_ms: BTreeMap<ShardId, (Index, i64)>,
     /// The latest time that each shard has shown in a change or a reading.
     reached_ms: BTreeMap<ShardId, i64>,
@@ -46,15 +47,21 @@ impl Sorter {
                 owner: source.shard,
                 shift_ms: 0,
             }));
-            sorter.note_offset(source.shard, source.index, source.offset_ms);
+            let known = sorter.offsets_ms.entry(source.shard).or_insert((source.index, source.offset_ms));
+            *known = (source.index, source.offset_ms).max(*known);
         }
         Ok(sorter)
     }
 
-    fn note_offset(&mut self, shard: ShardId, index: Index, offset_ms: i64) {
-        let known = self.offsets_ms.entry(shard).or_default();
-        if index >= known.0 {
-            *known = (index, offset_ms);
+    /// A change has the offset of its proposal, which may have been before a reboot. So only one that is known to be the latest brings
+    /// deadlines forward.
+    fn note_offset(&mut self, shard: ShardId, change: &Change) {
+        let is_latest = change.timestamp.shard == shard
+            && change.unix_ms <= proposed_ms(change) + TIME_ERROR_MS
+            && Some(&shard_ms(change)) >= self.reached_ms.get(&shard);
+        let (piece_index, offset_ms) = self.offsets_ms.entry(shard).or_insert((0, change.offset_ms));
+        if change.index > *piece_index && (is_latest || change.offset_ms < *offset_ms) {
+            *offset_ms = change.offset_ms;
         }
     }
 
@@ -74,7 +81,7 @@ impl Sorter {
     }
 
     pub fn add(&mut self, parts: &Parts) -> Result<()> {
-        parts.iter().for_each(|(shard, change)| self.note_offset(*shard, change.index, change.offset_ms));
+        parts.iter().for_each(|(shard, change)| self.note_offset(*shard, change));
         self.note_times(parts);
         self.follow_flip(parts)?;
         parts.iter().try_for_each(|(shard, change)| self.add_change(*shard, change))
@@ -138,5 +145,33 @@ fn shard_ms(change: &Change) -> i64 {
 pub(super) fn shift_deadline(key: &Key, record: &mut Record, by_ms: i64) {
     if key.space == Space::Data {
         record.deadline_ms = record.deadline_ms.map(|ms| ms.saturating_add_signed(by_ms));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::{SLOTS, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_transaction_from_before_a_reboot_brings_no_deadline_forward() {
+        let piece =
+            Piece { first: 0, last: SLOTS - 1, source: PieceSource::default(), attempt: 0, objects: 0 };
+        let (mut sorter, mut change) = (Sorter::new(&[piece]).unwrap(), Change::default());
+        let mut after = |proposer, proposed_ms: u64, unix_ms, offset_ms| {
+            change.timestamp = Timestamp { counter: proposed_ms * 1_000, shard: proposer };
+            (change.index, change.unix_ms, change.offset_ms) = (change.index + 1, unix_ms, offset_ms);
+            sorter.add(&vec![(0, change.clone())]).unwrap();
+            sorter.to_unix_ms(0)
+        };
+        // The shard's time has stood still from second 10 to 18.
+        assert_eq!(after(0, 19_000, 19_000, -8_000), 8_000);
+        assert_eq!(
+            [after(1, 20_000, 10_000, 0), after(1, 20_000, 13_000, 0), after(0, 10_000, 14_000, 0)],
+            [8_000; 3]
+        );
+        // Its wall clock is set back.
+        assert_eq!(after(0, 25_000, 25_000, -1_000), 1_000);
     }
 }

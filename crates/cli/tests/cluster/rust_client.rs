@@ -4,7 +4,7 @@ use skein_client::{Client, Command, Reply};
 use skein_cluster::{Fault, Spec};
 use tokio::runtime::Runtime;
 
-use crate::harness::{Cluster, TIMEOUT};
+use crate::harness::{Cluster, TIMEOUT, skein, succeeds};
 
 fn start() -> (Cluster, Runtime) {
     (Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 2), Runtime::new().unwrap())
@@ -45,4 +45,16 @@ fn the_token_of_any_key_is_on_its_shard() {
             (0..).map(|n| format!("{stem}{n}")).filter(|key| client.map().shard_of(key.as_bytes()) == 1);
         keys.take(8).for_each(|key| assert_eq!(increment(&client, &key, &runtime), Reply::Integer(1)));
     }
+}
+
+#[test]
+fn an_idle_client_outlasts_all_the_shards_that_it_began_with() {
+    let (cluster, runtime) = start();
+    let client = connect(&cluster, &runtime);
+    for command in ["add-shard", "remove-shard 0", "remove-shard 1"] {
+        // It asks for news once a second.
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        succeeds(&mut skein(cluster.local.dir(), command));
+    }
+    assert_eq!(increment(&client, "count", &runtime), Reply::Integer(1));
 }

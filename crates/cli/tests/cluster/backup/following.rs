@@ -87,6 +87,7 @@ fn no_moment_behind_a_transaction_in_doubt_is_offered() {
     let before_ms = reach_ms(&place);
     signal(Signal::CONT);
     eventually("another save", || (write(), reach_ms(&place) > before_ms).1);
+    (0..20).for_each(|_| write());
     drop(following);
     write();
 

@@ -161,8 +161,8 @@ fn a_following_backup_reads_on_during_a_slow_upload() {
     let (_following, stalls) = stall_at("/heads/", place.backup(&cluster, "--follow"), &ports);
     drop(stalls.recv_timeout(TIMEOUT).unwrap());
     let mut stall = Some(stalls.recv_timeout(TIMEOUT).unwrap());
-    // A backup that reads only between its saves lacks some of these writes every time.
-    eventually("a save of all that was written during the one before", || {
+    // A backup that reads only between its saves lacks some of these writes. On a busy machine any may, now and then.
+    let has_kept_up = (0..8).any(|_| {
         let written_ms = (0..6).map(|n| {
             assert_eq!(cluster.ask("s0a", &[format!("SET {} {n}", cluster.key(n % 3, "seat"))]), ok());
             thread::sleep(Duration::from_millis(100));
@@ -176,4 +176,5 @@ fn a_following_backup_reads_on_during_a_slow_upload() {
         }
         reach_ms(&place) >= written_ms
     });
+    assert!(has_kept_up, "no save had all that was written during the one before");
 }
