@@ -3,6 +3,7 @@
 mod blocked;
 mod combine;
 mod counting;
+mod group_look;
 mod overdue;
 mod pace;
 mod pages;
@@ -10,6 +11,7 @@ mod pipeline;
 mod reading;
 mod reporting;
 mod scripts;
+mod stock;
 mod subscribed;
 mod waiting;
 mod warming;

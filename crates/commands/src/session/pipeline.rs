@@ -5,6 +5,8 @@
 //! transaction: running them at a single instant is one way of running them in order. [`Combination`] has the two ways to
 //! do that. Whatever such a transaction leaves unanswered has had no effect, and stays in the queue.
 
+mod catching_up;
+
 use std::collections::VecDeque;
 
 use skein_data::{Answer, Rejection, Warm};
@@ -13,6 +15,7 @@ use super::Request;
 use super::blocked::{Blocked, Unanswered};
 use super::combine::{Combination, Combined};
 use super::overdue::{Delay, Started};
+use super::stock::{Stock, popped};
 use super::watches::{Watches, invites_resend};
 use super::window::Window;
 use crate::NodeInfo;
@@ -78,6 +81,8 @@ pub(super) struct Pipeline {
     started: Option<Started>,
     /// Set while the entry at the front is a blocking command that has started.
     pub blocked: Option<Box<Blocked>>,
+    /// Set from the read that precedes several blocking pops until they start.
+    stock: Option<Stock>,
     subscriber: Option<Subscriber>,
 }
 
@@ -227,13 +232,11 @@ impl Pipeline {
                             format.read_time(|| node.unix_us());
                             format.write_commit(&[], &mut out);
                         }
-                        None if plan.waiting.is_some() => {
-                            self.blocked =
-                                Blocked::new(std::mem::take(plan), node.monotonic_us()).map(Box::new);
-                            continue;
-                        }
                         None => {
-                            let request = self.start(node);
+                            let may_block = plan.waiting.is_some();
+                            let request =
+                                if may_block { self.start_blocking(node) } else { Some(self.start(node)) };
+                            let Some(request) = request else { continue };
                             self.queue.iter_mut().take(self.running).for_each(|entry| entry.read_time(node));
                             if self.queue.iter().take(self.running).any(Entry::is_watch) {
                                 self.watch_sent_us = node.monotonic_us();
@@ -281,7 +284,7 @@ impl Pipeline {
 
     fn start(&mut self, node: &dyn NodeInfo) -> Request {
         if self.queue.len() > 1
-            && let Some(Combined { entries, transaction }) = self.combine(node)
+            && let Some(Combined { entries, transaction }) = self.combine(0, node)
         {
             self.running = entries;
             return Request::Run(transaction.into());
@@ -298,12 +301,19 @@ impl Pipeline {
         }
     }
 
-    /// Combines the units at the front, if there are several. Their plans stay, in case they must be sent again.
-    fn combine(&mut self, node: &dyn NodeInfo) -> Option<Combined> {
+    /// Combines the units at the front, if there are several. Their plans stay, in case they must be sent again. Blocking
+    /// commands may be among the first `stocked` entries.
+    fn combine(&mut self, stocked: usize, node: &dyn NodeInfo) -> Option<Combined> {
         self.window.widen_if_due(node);
         let mut combination = Combination::new(self.window.units(), !self.watches.is_empty(), node);
-        for entry in &self.queue {
-            if entry.delay.refusal().is_some() || !combination.add(&entry.work) || entry.is_last {
+        for (at, entry) in self.queue.iter().enumerate() {
+            let may_block = at >= stocked && entry.plan().is_some_and(|plan| plan.waiting.is_some());
+            if entry.only_concerns_node() && self.is_behind(node) {
+                combination.pass();
+            } else if may_block || entry.delay.refusal().is_some() || !combination.add(&entry.work) {
+                break;
+            }
+            if entry.is_last {
                 break;
             }
         }
@@ -316,7 +326,14 @@ impl Pipeline {
         if let Some(blocked) = &mut self.blocked {
             if let Some(answer) = blocked.on_answer(answer) {
                 self.blocked = None;
+                self.window.on_answered(0);
                 self.answer_first(&answer, output);
+            }
+            return;
+        }
+        if let Some(stock) = &mut self.stock {
+            if !stock.on_answer(answer) {
+                self.retry_singly(MAX_MERGED_COMMANDS);
             }
             return;
         }
@@ -342,13 +359,20 @@ impl Pipeline {
                     failed => self.queue[failed - 1].is_last = true,
                 }
             }
-            // A refusal does not say which shard caused it, and the units of the other shards must not share it.
-            _ => {
-                self.window.on_failed();
-                let retried = self.queue.iter_mut().take(entries.min(MAX_MERGED_COMMANDS));
-                retried.for_each(|entry| entry.is_last = true);
+            // A blocking pop has found its keys otherwise than they were counted.
+            Ok(Answer::Rejected(Rejection::Declined { position })) => {
+                let declined = self.entry_at(*position);
+                self.queue[declined.saturating_sub(1)].is_last = true;
             }
+            // A refusal does not say which shard caused it, and the units of the other shards must not share it.
+            _ => self.retry_singly(entries),
         }
+    }
+
+    fn retry_singly(&mut self, entries: usize) {
+        self.window.on_failed();
+        let retried = self.queue.iter_mut().take(entries.min(MAX_MERGED_COMMANDS));
+        retried.for_each(|entry| entry.is_last = true);
     }
 
     /// Only the blocked command gets the new stamp. It alone was meant to wait.
@@ -411,29 +435,36 @@ impl Pipeline {
     }
 
     fn answer_batch(&mut self, answers: &[Answer], output: &mut Buffer) {
+        let mut passed = Vec::new();
         for answer in answers {
-            while let Work::Reply(text) = &self.queue[0].work {
-                output.tail().extend_from_slice(text);
-                self.pop();
+            while self.queue[0].plan().is_none() {
+                self.pop().write_or_keep(&mut passed, output);
             }
             self.answer_first(&Ok(answer.clone()), output);
         }
+        self.put_back(passed, output);
     }
 
     fn answer_merged(&mut self, entries: usize, mut outputs: Outputs, output: &mut Buffer) {
-        let mut start = 0;
+        let (mut start, mut passed) = (0, Vec::new());
         for _ in 0..entries {
             let entry = self.pop();
             let own = take_before(&mut outputs, start + entry.steps());
             if let Work::Run(_, ReplyFormat::Command(Shape::Watch(keys))) = &entry.work {
                 self.watches.note(keys, own, self.watch_sent_us);
             }
-            match &entry.work {
-                Work::Run(_, format) => format.write_commit_from(start, own, &mut entry.writer(output)),
-                Work::Reply(text) => _ = entry.writer(output).raw(text),
-                _ => unreachable!("nothing else is merged"),
+            if let Work::Run(plan, format) = &entry.work {
+                let popped = popped(plan, own);
+                format.write_commit_from(
+                    start,
+                    popped.as_ref().map_or(own, |it| it),
+                    &mut entry.writer(output),
+                );
+                start += entry.steps();
+            } else {
+                entry.write_or_keep(&mut passed, output);
             }
-            start += entry.steps();
         }
+        self.put_back(passed, output);
     }
 }
