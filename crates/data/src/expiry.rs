@@ -73,13 +73,18 @@ impl ExpiryOp {
         self.only_reads() || matches!(self, Self::PinnedUnixTime(_))
     }
 
-    /// If it gives a lifetime, for how long its first `TTL` stays the same. For `PX 1500` that is one millisecond.
-    pub fn first_ttl_lasts_ms(&self) -> Option<u64> {
+    /// The lifetime that it gives, if any.
+    pub fn lifetime_ms(&self) -> Option<u64> {
         match *self {
             Self::Set { deadline: Some(Deadline::In(lifetime_ms @ 1..)), .. }
-            | Self::Limit(Deadline::In(lifetime_ms @ 1..), _) => Some(next_ttl_change_ms(lifetime_ms, 0)),
+            | Self::Limit(Deadline::In(lifetime_ms @ 1..), _) => Some(lifetime_ms),
             _ => None,
         }
+    }
+
+    /// If it gives a lifetime, for how long its first `TTL` stays the same. For `PX 1500` that is one millisecond.
+    pub fn first_ttl_lasts_ms(&self) -> Option<u64> {
+        self.lifetime_ms().map(|lifetime_ms| next_ttl_change_ms(lifetime_ms, 0))
     }
 }
 

@@ -126,6 +126,16 @@ pub(crate) fn now() -> Now {
     now
 }
 
+/// The same, and how much of that monotonic time the machine says that it has slept.
+pub(crate) fn now_and_suspended_us() -> (Now, u64) {
+    loop {
+        let (before_us, now) = (suspended_us(), now());
+        if suspended_us() == before_us {
+            return (now, before_us);
+        }
+    }
+}
+
 pub(crate) fn unix_us() -> u64 {
     SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64
 }

@@ -162,7 +162,9 @@ impl EventLoop {
         requests.drain(..).for_each(|(ticket, request)| self.replica.handle_request(ticket, request));
 
         self.report_busy_time();
-        let replica_us = self.replica.advance(clock::now(), &self.disk);
+        let (now, suspended_us) = clock::now_and_suspended_us();
+        self.replica.handle_suspended(suspended_us);
+        let replica_us = self.replica.advance(now, &self.disk);
         if std::mem::replace(&mut self.slots, self.replica.slot_map().clone()) != self.slots {
             self.handles.connector.follow_roster(self.slots.roster());
             self.handles.frontends.set_slots(&self.slots);

@@ -3,6 +3,7 @@
 mod changes;
 mod slots;
 mod succession;
+mod suspension;
 mod warming;
 mod wiring;
 

@@ -134,6 +134,11 @@ impl Directory {
         clock.hear(Some(time), cx.monotonic_us);
     }
 
+    /// Keeps the shards' times lower bounds, although the monotonic clock may have jumped too far.
+    pub fn skip_time(&mut self, slept_us: u64) {
+        self.shards.iter_mut().for_each(|known| known.clock.skip(slept_us));
+    }
+
     /// Sends a shard's leader something to which it is expected to answer.
     pub fn ask(&mut self, shard: ShardId, message: impl Into<Message>, cx: &mut Context) {
         cx.send(self.leader(shard), message);

@@ -9,6 +9,7 @@
 //!   from an estimate that lagged, and the deadlines that it has set count from there.
 //! - A replica takes a peer's reading only if its own log has a block of that leader. Any other may be the count of a history
 //!   that the shard has abandoned.
+//! - A machine's [suspension](crate::Replica::handle_suspended) does not count, since only a wall clock has measured it.
 //!
 //! So the time never runs ahead of real time, and falls behind only by a message delay at each failover, and by the time
 //! for which no replica was running, unless a host can [tell how long](crate::Replica::resume_time) that was.
@@ -26,13 +27,17 @@ pub(crate) struct ShardClock {
     leads: bool,
     /// The first ballot whose leader it has seen alive, and since which the count has lost no more than failovers cost.
     steady_since: Option<Ballot>,
+    /// The ballot of its count when its machine was last suspended.
+    suspended_in: Option<Ballot>,
+    /// The sum of those suspensions.
+    pub skipped_us: u64,
 }
 
 impl ShardClock {
     /// `None` if the shard has never had a leader, as far as this replica knows.
     pub fn read(&self, now_us: u64) -> Option<TimeReading> {
         let (reading, at_us) = self.base?;
-        let elapsed_us = now_us - at_us;
+        let elapsed_us = now_us.saturating_sub(at_us);
         let drift_us = if self.leads { 0 } else { elapsed_us / DRIFT };
         Some(TimeReading { time_us: reading.time_us + elapsed_us - drift_us, ..reading })
     }
@@ -50,7 +55,16 @@ impl ShardClock {
     /// Takes note of the leader that this replica follows. Any other reading may be from the log, and long out of date.
     pub fn follow(&mut self, ballot: Option<Ballot>) {
         let is_heard = |ballot: &Ballot| self.base.is_some_and(|(reading, _)| reading.ballot == *ballot);
+        let ballot = ballot.filter(|_| ballot > self.suspended_in);
         self.steady_since = self.steady_since.or(ballot.filter(is_heard));
+    }
+
+    /// Leaves out `slept_us`, by which the monotonic clock has jumped.
+    pub fn skip(&mut self, slept_us: u64) {
+        self.base.iter_mut().for_each(|(_, at_us)| *at_us += slept_us);
+        self.suspended_in = self.base.map(|(reading, _)| reading.ballot);
+        self.skipped_us += slept_us;
+        self.steady_since = None;
     }
 
     /// About how long ago `reading` was the shard's time, unless that may have stood still since.
@@ -66,7 +80,8 @@ impl ShardClock {
     pub fn lead(&mut self, ballot: Ballot, logged_us: u64, now_us: u64, wall_us: u64) {
         let time_us = self.read(now_us).map_or(wall_us, |reading| reading.time_us).max(logged_us);
         let steady_since = self.steady_since.or(Some(ballot));
-        *self = Self { base: Some((TimeReading { ballot, time_us }, now_us)), leads: true, steady_since };
+        let base = Some((TimeReading { ballot, time_us }, now_us));
+        *self = Self { base, leads: true, steady_since, ..*self };
     }
 
     pub fn step_down(&mut self, now_us: u64) {

@@ -20,6 +20,7 @@ mod dating_costs;
 mod delays;
 mod detection;
 mod duplicate_nodes;
+mod early_ends;
 mod expiry;
 mod failover;
 mod fairness;

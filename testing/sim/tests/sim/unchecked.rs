@@ -25,6 +25,8 @@ struct Node {
     events: Vec<Event>,
     /// Until then an operator repeats a confirmation that the process has not taken yet.
     confirm_until_us: u64,
+    /// For how long its machine believes that it has slept, and by how much that is too long.
+    slept_us: (u64, u64),
 }
 
 pub struct UncheckedCluster {
@@ -110,13 +112,28 @@ impl UncheckedCluster {
         );
         let process = Some((replica, store.unwrap_or_default()));
         self.in_flight.retain(|&(from, to, _)| from != node && to != node);
-        self.nodes.insert(node, Node { disk, process, events: Vec::new(), confirm_until_us: 0 });
+        self.nodes.insert(node, Node { disk, process, ..Node::default() });
     }
 
     /// As `skein confirm-not-restored`, which asks a node again for five seconds.
     pub fn confirm(&mut self, nodes: &[NodeId]) {
         let until_us = self.now_us + 5_000_000;
         nodes.iter().for_each(|&node| self.node(node).confirm_until_us = until_us);
+    }
+
+    /// Suspends machines, whose hardware clocks gain `gain_ms` meanwhile. Messages for them wait.
+    pub fn suspend(&mut self, nodes: &[NodeId], for_ms: u64, gain_ms: u64) {
+        let asleep = Vec::from_iter(self.nodes.extract_if(.., |node, _| nodes.contains(node)));
+        let mut waiting = Vec::new();
+        for _ in 0..for_ms {
+            waiting.extend(self.in_flight.extract_if(.., |(_, to, _)| nodes.contains(to)));
+            self.run(1);
+        }
+        self.in_flight.splice(..0, waiting);
+        for (me, node @ Node { slept_us: (slept_us, gain_us), .. }) in asleep {
+            let slept_us = (slept_us + (for_ms + gain_ms) * 1_000, gain_us + gain_ms * 1_000);
+            self.nodes.insert(me, Node { slept_us, ..node });
+        }
     }
 
     pub fn restart(&mut self, node: NodeId) {
@@ -189,13 +206,15 @@ impl UncheckedCluster {
 
     fn turn(&mut self, me: NodeId) {
         let mut node = std::mem::take(self.node(me));
-        let Node { disk, process: Some((replica, store)), events, confirm_until_us } = &mut node else {
+        let Node { disk, process: Some((replica, store)), events, confirm_until_us, slept_us } = &mut node
+        else {
             unreachable!()
         };
         if self.now_us < *confirm_until_us && replica.confirm_not_restored() {
             *confirm_until_us = 0;
         }
-        replica.advance(self.now(), store);
+        replica.handle_suspended(slept_us.0);
+        replica.advance(Now { monotonic_us: self.now_us + slept_us.1, ..self.now() }, store);
         while let Some(effect) = replica.poll_effect() {
             match effect {
                 Effect::Send(to, message) => self.in_flight.push((me, to, message)),

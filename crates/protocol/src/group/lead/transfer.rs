@@ -29,6 +29,13 @@ impl Group {
         }
     }
 
+    /// Steps down, if it leads.
+    pub fn resign(&mut self, cx: &mut Context) {
+        if matches!(self.phase, Phase::Leader(_)) {
+            self.step_down(cx);
+        }
+    }
+
     /// Returns whether it has transferred its leadership. One that `is_leaving` does so if any follower can take over.
     pub fn consult_policy(&mut self, is_leaving: bool, cx: &mut Context) -> bool {
         let Phase::Leader(leader) = &self.phase else { return false };
