@@ -13,7 +13,7 @@ Its old write then overwrites that. It took a proxy that the node did not know o
 
 ## Fix
 
-No stamp is renewed, unless the connection's name begins with `bulk-load`.
+No stamp is renewed, unless the connection's name begins with `bulk-load`. The third option below was [added later](shared-connection-is-refused-for-its-queue.md).
 
 | Option | Why not |
 | --- | --- |

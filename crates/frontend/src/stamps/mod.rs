@@ -7,7 +7,9 @@
 //! 1. **Arrival.** Input is stamped with the last time at which its socket was known to be empty.
 //! 2. **Back-pressure.** While the node does not read, input grows old in the sender's buffers. So stamps stand still for
 //!    that time, and lag by it until the node has kept up for a second.
-//! 3. **Renewal.** This is only for a **bulk load**, which [says so](BULK_LOAD_NAME), because a proxy acknowledges for a client
+//! 3. **Later input.** A close follows all input. So while replies flow, the commands that wait share the stamp of the newest input.
+//!    This keeps a connection that many callers share from being refused for the length of its queue.
+//! 4. **Renewal.** This is only for a **bulk load**, which [says so](BULK_LOAD_NAME), because a proxy acknowledges for a client
 //!    that it has lost, and any connection may have one. A closed socket acknowledges no data. So an acknowledged reply advances
 //!    the stamps of the commands that wait, to the time at which it was sent. This lets a long pipeline finish. But:
 //!    - A socket that is half closed, or closed only by TLS, does acknowledge. Its close arrives like input, so no stamp is
@@ -52,6 +54,8 @@ const SAMPLE_US: u64 = 50_000;
 pub(crate) struct Stamps {
     /// The stamp of the next unread byte.
     next_us: u64,
+    /// That of the last byte which was read.
+    newest_us: u64,
     /// When the socket was last known to be empty.
     empty_us: u64,
     /// What has been read since the sender last had nothing waiting.
@@ -81,6 +85,7 @@ impl Stamps {
     pub fn new(opened_us: u64) -> Self {
         Self {
             next_us: opened_us,
+            newest_us: 0,
             empty_us: opened_us,
             backlog_bytes: 0,
             is_held_back: false,
@@ -117,6 +122,9 @@ impl Stamps {
     /// Returns the stamp of the bytes of one read. The clock must be read *after* that, or a pause before it would go unseen.
     pub fn on_read(&mut self, bytes: u64, clock: impl FnOnce() -> u64) -> u64 {
         self.backlog_bytes += bytes;
+        if bytes > 0 {
+            self.newest_us = self.next_us;
+        }
         let was_held_back = std::mem::take(&mut self.is_held_back);
         if self.backlog_bytes >= FULL_BYTES {
             let now_us = clock();
@@ -157,6 +165,8 @@ impl Stamps {
         if self.resumed_us >= stamp_us + MAX_AGE_US {
             return stamp_us;
         }
+        let is_answering = now_us < self.replied_us + MAX_AGE_US;
+        let stamp_us = if is_answering { stamp_us.max(self.newest_us) } else { stamp_us };
         let is_bulk_load =
             !self.is_closed && self.backlog_bytes.max(waiting_bytes as u64) >= BULK_BYTES as u64;
         if now_us + PROPOSAL_US >= stamp_us.max(self.alive_us) + MAX_AGE_US

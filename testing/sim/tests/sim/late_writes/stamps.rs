@@ -183,6 +183,27 @@ fn only_a_bulk_load_is_renewed() -> TestResult {
     Stage::new()?.stays_after(2_200_000, &(slow_reads(250) + WRITE), Leaving::StaysOpen)
 }
 
+/// Sends a long pipeline and a write, and then a command in each of so many tenths of a second.
+fn shared_connection(mut stage: Stage, tenths: usize) -> TestResult<Stage> {
+    stage.sessions.send(stage.client, &(slow_reads(300) + WRITE));
+    for _ in 0..tenths {
+        stage.run(SECOND_US / 10)?;
+        stage.sessions.send(stage.client, "GET other\r\n");
+    }
+    Ok(stage)
+}
+
+#[test]
+fn a_write_waits_for_as_long_as_its_client_goes_on_sending() -> TestResult {
+    for new in [Stage::new, Stage::behind_known_proxy] {
+        let stage = shared_connection(new()?, 100)?;
+        let reply = stage.sessions.replies(stage.client).get(600).map(|reply| &reply.text[..]);
+        ensure(reply == Some("+OK"), reply)?;
+        shared_connection(new()?, 25)?.stays_after(2_200_000, "", Leaving::StaysOpen)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_long_pipeline_is_renewed() -> TestResult {
     Stage::new()?.never_refuses(&(slow_reads(1) + WRITE).repeat(500))
