@@ -1,6 +1,6 @@
 # A crowd of scripts that count subscribers is refused until the upgrade is finalized
 
-Status: open below level 3. Found by a model testing the fixes to sessions. 0.2.0 does not have it.
+Status: fixed. Found by a model testing the fixes to sessions. 0.2.0 does not have it.
 
 ## How it showed
 
@@ -12,8 +12,9 @@ A leader can [give the right count](contended-script-counts-no-subscribers.md) o
 
 ## Fix
 
-None below level 3. The refusals replace the false counts of 0.2.0.
+The counts now travel in the key of the script's step, which 0.2.0 ignores. So a node sends them at any level, if it has no subscribers or if all its peers have the new program.
+A crowd can still be refused while a node with subscribers has peers of 0.2.0, since those would count 0.
 
 ## Test
 
-`testing/known-bugs/counting-scripts-are-refused-before-finalizing.py`, which is expected to fail.
+`a_leader_counts_for_many_channels_and_for_those_that_depend_on_the_data` in `crates/commands/tests/session/channels.rs`.

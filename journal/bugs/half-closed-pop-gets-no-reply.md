@@ -1,6 +1,6 @@
 # A half-closed client gets no reply to a blocking pop
 
-Status: open. Found by a model testing the fixes to blocking commands. 0.2.0 does not have it.
+Status: fixed. Found by a model testing the fixes to blocking commands. 0.2.0 does not have it.
 
 ## How it showed
 
@@ -12,8 +12,10 @@ Status: open. Found by a model testing the fixes to blocking commands. 0.2.0 doe
 
 ## Fix
 
-None yet. It should answer `REFUSED`. The change is kept, since the old bug lost jobs.
+A command that has not blocked gets `REFUSED`, and those behind it are answered.
+
+It cannot be given the element. A closed socket and a half-closed one send the same FIN, and the node cannot tell whether the element was pushed before that. Only a reply would draw a reset, and the element is lost by then.
 
 ## Test
 
-`testing/known-bugs/half-closed-pop-gets-no-reply.py`, which is expected to fail.
+`a_client_that_half_closes_behind_a_pop_is_told_that_it_has_taken_nothing` in `crates/frontend/src/clients/tests/closing.rs`.

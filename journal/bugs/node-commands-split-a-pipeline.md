@@ -1,6 +1,6 @@
 # Commands about the node split a pipeline, and its later writes are refused
 
-Status: open. Found by a model testing the fixes to sessions. 0.2.0 does not have it.
+Status: fixed. Found by a model testing the fixes to sessions. 0.2.0 does not have it.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ Such a command [waits for its turn](commands-use-state-before-their-turn.md), so
 
 ## Fix
 
-None yet. Both changes are kept, since they cure wrong answers and a loss. The command could be answered at the front of the pipeline without ending a shared transaction.
+Once a pipeline of over 16 commands has waited 0.1 s, its transactions pass such commands. Each still runs after all that came before it, and the later replies wait for its own. `CLIENT KILL` and `CLIENT UNBLOCK` are never passed.
 
 ## Test
 
-`testing/known-bugs/node-commands-split-a-pipeline.py`, which is expected to fail.
+`commands_about_the_node_cost_a_long_pipeline_no_rounds` in `crates/commands/tests/session/catching_up.rs`.
+
+## Cost
+
+In such a pipeline, `INFO` or `PUBSUB` can show the node as it is just after some later commands. Running them first instead would have brought back the early counts.

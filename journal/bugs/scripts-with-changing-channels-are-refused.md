@@ -1,6 +1,6 @@
 # A crowd of scripts that count the subscribers of changing channels is refused
 
-Status: open. Found by a model testing the fixes to sessions. 0.2.0 does not have it.
+Status: fixed. Found by a model testing the fixes to sessions. 0.2.0 does not have it.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ A script brings its leader only [the counts that its last run used](contended-sc
 
 ## Fix
 
-None yet. The refusals replace the false counts of 0.2.0. A script that drops the reply is not affected.
+It brings all those counts, and up to four excerpts of its node's subscriptions. An excerpt has every name and pattern that can match a channel with some prefix, which is as short as 64 subscriptions allow.
+So a leader can count for `order:8` after a run that saw `order:7`. It still gives up if the node has more than that many subscriptions near both names.
 
 ## Test
 
-`testing/known-bugs/scripts-with-changing-channels-are-refused.py`, which is expected to fail.
+`a_leader_counts_for_many_channels_and_for_those_that_depend_on_the_data` in `crates/commands/tests/session/channels.rs`.
+
+## Cost
+
+Up to about 1 KiB for each excerpt, in the request of a script that uses the reply to `PUBLISH`.

@@ -20,8 +20,10 @@ With that, all of 48 connections ended in an orderly close, and none missed a re
 A slower reader still lost the replies that waited in the node's kernel. A model staged that with 60,010 `INCR`s whose replies were read 5 s after SIGTERM, and got 17,280.
 So while replies are unacknowledged, the node now throws away the unread input before it closes. The kernel then delivers them even after the process has ended, and all 60,010 came.
 
-What stays: a stop must end. So replies are lost if they do not fit in the two kernels within 3 s, or if the client sends again after the close and before it reads. And a pipeline that outlasts the second of grace is answered only in part.
-A library that resends whole pipelines then repeats that part, as after any lost connection.
+What stays: a stop must end. So replies are lost if they do not fit in the two kernels within 3 s, or if the client sends again after the close and before it reads.
+
+A pipeline that outlasted the second of grace was answered only in part, which a library that resends whole pipelines then repeated. Now a connection whose input is held back is read on, and its further writes without a token are refused.
+`a_pipeline_that_outlasts_a_stop_is_answered_to_its_end` in `crates/frontend/src/clients/tests/closing.rs` shows that.
 
 ## Test
 

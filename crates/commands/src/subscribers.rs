@@ -1,9 +1,11 @@
 //! Which of a node's connections have subscribed to what.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use serde::{Deserialize, Serialize};
 use skein_data::{Blob, Glob, Map, SLOTS, slot_of};
 
 /// The work of trying a pattern, besides reading the channel's name.
@@ -189,6 +191,73 @@ impl Search {
             }
         }
         self.is_done = true;
+    }
+}
+
+/// An excerpt has at most so many names, and so many bytes in them.
+const EXCERPT_NAMES: usize = 64;
+const EXCERPT_BYTES: usize = 768;
+
+/// All the subscriptions that can match a channel whose name has a certain prefix.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Excerpt {
+    prefix: Blob,
+    is_sharded: bool,
+    /// Each name, whether it is a pattern, and how many clients it has.
+    names: Vec<(Blob, bool, u32)>,
+}
+
+impl Excerpt {
+    pub fn covers(&self, (name, is_sharded): Channel) -> bool {
+        is_sharded == self.is_sharded && name.starts_with(&self.prefix)
+    }
+
+    pub fn count(&self, channel @ (name, _): Channel, budget_bytes: &mut isize) -> Option<u32> {
+        (self.covers(channel) && *budget_bytes > 0).then(|| {
+            let patterns = self.names.iter().filter(|(_, is_pattern, _)| *is_pattern).count();
+            *budget_bytes -= (self.names.len() + patterns * (MATCH_BYTES + name.len())) as isize;
+            let is_match =
+                |text, is_pattern| if is_pattern { Glob::new(text).matches(name) } else { *text == name[..] };
+            self.names
+                .iter()
+                .filter(|(text, is_pattern, _)| is_match(text, *is_pattern))
+                .map(|(.., count)| count)
+                .sum()
+        })
+    }
+}
+
+impl Subscribers {
+    /// The excerpt for the shortest prefix of `channel` that has few enough subscriptions.
+    pub(crate) fn excerpt(&self, (channel, is_sharded): Channel) -> Option<Excerpt> {
+        let tables = self.read();
+        let named = &tables.by_name[if is_sharded { Kind::Sharded } else { Kind::Channel } as usize];
+        let before = named.range::<Blob, _>(..channel).rev().take(EXCERPT_NAMES + 1);
+        let nearest = before.chain(named.range::<Blob, _>(channel..).take(EXCERPT_NAMES + 1));
+        let patterns = tables.by_name[Kind::Pattern as usize].iter().take_while(|_| !is_sharded);
+        // The length of the longest prefix to whose excerpt a subscription belongs.
+        let reach = |name: &Blob, is_pattern: bool| {
+            let shared = name.iter().zip(channel.iter()).take_while(|(own, other)| own == other).count();
+            let has_wildcard = is_pattern && name.iter().take(shared + 1).any(|byte| b"*?[\\".contains(byte));
+            if has_wildcard { channel.len() } else { shared }
+        };
+        let all = nearest.map(|it| (it, false)).chain(patterns.map(|it| (it, true)));
+        let mut all = Vec::from_iter(all.map(|((name, clients), is_pattern)| {
+            (Reverse(reach(name, is_pattern)), name, is_pattern, clients.len() as u32)
+        }));
+        all.sort_unstable_by_key(|&(reach, ..)| reach);
+        let (mut excerpt, mut bytes) = (Excerpt { is_sharded, ..Excerpt::default() }, 0);
+        for equals in all.chunk_by(|one, other| one.0 == other.0) {
+            bytes += equals.iter().map(|(_, name, ..)| name.len()).sum::<usize>();
+            if bytes > EXCERPT_BYTES || excerpt.names.len() + equals.len() > EXCERPT_NAMES {
+                excerpt.prefix = Blob::new(channel.get(..=equals[0].0.0)?);
+                break;
+            }
+            excerpt
+                .names
+                .extend(equals.iter().map(|&(_, name, is_pattern, count)| (name.clone(), is_pattern, count)));
+        }
+        Some(excerpt)
     }
 }
 

@@ -244,6 +244,18 @@ impl<S: Socket> Client<S> {
         self.session.end_input();
     }
 
+    /// The same, unless that would cut off a pipeline whose first writes may have been applied. The rest of those are then read and
+    /// refused, so that its client learns every outcome, and no library sends it all again.
+    pub fn wind_down(&mut self, now_us: u64) {
+        let is_held_back =
+            self.read_ahead.has_due(now_us) || (self.socket.is_readable() && !self.session.wants_input());
+        if is_held_back && self.tokenless.could_be_repeated() {
+            self.tokenless.end()
+        } else {
+            self.end_input()
+        }
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.read_ahead.size_bytes() + self.session.buffered_bytes() + self.answer_bytes
     }

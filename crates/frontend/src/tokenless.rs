@@ -17,7 +17,7 @@ pub(crate) struct TokenlessWrites {
     /// When the last one that was not refused ended, unless the connection has been idle since.
     answered_us: Option<u64>,
     linger_until_us: u64,
-    /// The node has stopped reading.
+    /// The node is about to hang up.
     has_ended: bool,
 }
 
@@ -56,6 +56,10 @@ impl TokenlessWrites {
             self.in_flight == 0 && self.answered_us.is_none_or(|at_us| now_us >= at_us + PIPELINE_US);
         self.has_ended |= may_end;
         may_end
+    }
+
+    pub fn end(&mut self) {
+        self.has_ended = true;
     }
 
     /// Whether another may be started.

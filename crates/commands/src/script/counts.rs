@@ -1,65 +1,78 @@
 //! The replies to a run's `PUBLISH` calls.
 //!
 //! Only the client's node can count its subscribers. So when it lets a leader run the scripts again, it adds the counts that they have used
-//! to the program, as steps that are never run. A leader that needs another count gives up.
+//! to the program. A channel's name may change from run to run, so it also adds [excerpts](Excerpt) of its subscriptions. A leader that
+//! needs a count which follows from neither gives up.
+//!
+//! All this takes the place of the first script's key, which is empty. A leader of 0.2.0 ignores that, and counts 0.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skein_data::script::Source;
-use skein_data::{Blob, Key, Level, Op, Publish, Step, Transaction};
+use skein_data::{Blob, Level, Op, Step, Transaction};
 
-/// Marks those steps.
-const POSITION: u32 = u32::MAX;
+use crate::node::ScriptHost;
+use crate::subscribers::Excerpt;
 
-/// No more are sent.
-const MAX_SENT: usize = 16;
+/// No more are made.
+const MAX_EXCERPTS: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Counts {
     /// By channel, and whether that is a shard channel.
     known: BTreeMap<(Blob, bool), u32>,
+    excerpts: Vec<Excerpt>,
     /// The work that may yet be spent on counting.
     pub budget_bytes: isize,
 }
 
+fn is_script(step: &Step) -> bool {
+    matches!(step.op, Op::Eval(_))
+}
+
 impl Counts {
-    /// Those that have come with `program`, and its other steps.
-    pub fn split_from(program: &Transaction, budget_bytes: isize) -> (Self, &[Step]) {
-        let (mut known, mut steps) = (BTreeMap::new(), &program.steps[..]);
-        while let [others @ .., Step { position: POSITION, key, op: Op::Publish(publish) }] = steps {
-            known.insert((key.name.clone(), publish.is_sharded), publish.receivers);
-            steps = others;
-        }
-        (Self { known, budget_bytes }, steps)
+    /// Those that have come with `program`.
+    pub fn of(program: &Transaction, budget_bytes: isize) -> Self {
+        let sent = program.steps.iter().find(|step| is_script(step)).map(|step| &step.key.name);
+        let (known, excerpts) = sent.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default();
+        Self { known, excerpts, budget_bytes }
     }
 
     pub fn get(&mut self, source: &dyn Source, channel: Blob, is_sharded: bool) -> Option<u32> {
-        let id = (channel, is_sharded);
+        let (id, budget_bytes) = ((channel, is_sharded), &mut self.budget_bytes);
         let count = self
             .known
             .get(&id)
             .copied()
-            .or_else(|| source.receivers(&id.0, is_sharded, &mut self.budget_bytes))?;
+            .or_else(|| self.excerpts.iter().find_map(|it| it.count((&id.0, is_sharded), budget_bytes)))
+            .or_else(|| source.receivers(&id.0, is_sharded, budget_bytes))?;
         self.known.insert(id, count);
         Some(count)
     }
 
-    /// A leader of an earlier level would run the added steps.
-    pub fn can_go_with(&self, program: &Transaction) -> bool {
-        self.known.is_empty() || program.scripts().all(|eval| eval.level >= Level::THIRD)
+    /// Whether any leader would count right, or give up.
+    pub fn can_go_with(&self, program: &Transaction, host: &dyn ScriptHost) -> bool {
+        self.known.is_empty()
+            || program.scripts().all(|eval| eval.level >= Level::THIRD)
+            || host.subscribers().is_none_or(|all| all.is_empty())
+            || host.peers_can_read(Level::THIRD)
     }
 
-    pub fn added_to(&self, program: &Arc<Transaction>) -> Arc<Transaction> {
-        let mut program = program.clone();
-        for (&(ref channel, is_sharded), &receivers) in self.known.iter().take(MAX_SENT) {
-            let op = Op::Publish(Box::new(Publish { message: Blob::default(), is_sharded, receivers }));
-            Arc::make_mut(&mut program).steps.push(Step {
-                position: POSITION,
-                key: Key::data(channel.clone()),
-                op,
-            });
+    pub fn added_to(&self, program: &Arc<Transaction>, host: &dyn ScriptHost) -> Arc<Transaction> {
+        let (mut program, mut excerpts) = (program.clone(), Vec::<Excerpt>::new());
+        if self.known.is_empty() {
+            return program;
         }
+        let all = host.subscribers().cloned().unwrap_or_default();
+        let mut channels = self.known.keys().map(|(name, is_sharded)| (name, *is_sharded));
+        for _ in 0..MAX_EXCERPTS {
+            let uncovered = channels.find(|&channel| !excerpts.iter().any(|it| it.covers(channel)));
+            excerpts.extend(uncovered.and_then(|channel| all.excerpt(channel)));
+        }
+        let bytes = postcard::to_stdvec(&(&self.known, excerpts)).expect("a vector has room");
+        let script = Arc::make_mut(&mut program).steps.iter_mut().find(|step| is_script(step));
+        script.expect("a script has counted").key.name = bytes.into();
         program
     }
 }

@@ -12,11 +12,11 @@
 use std::collections::BTreeSet;
 
 use skein_data::{
-    Answer, AwaitedKey, Blob, CollectionOp, Condition, GroupAction, Key, Level, Op, Output, Rejection, Step,
-    StepError, StreamId, StreamOp, Transaction, ValueType, Want,
+    Answer, AwaitedKey, Blob, CollectionOp, Condition, Key, Level, Op, Output, Rejection, Step, StepError,
+    StreamId, StreamOp, Transaction, ValueType, Want,
 };
 
-use super::Request;
+use super::{Request, group_look};
 use crate::error::Error;
 use crate::plan::{Goal, Plan, Waiting};
 
@@ -28,6 +28,7 @@ const KEY_BYTES: usize = 512;
 
 pub(super) struct Blocked {
     goal: Goal,
+    level: Level,
     /// The attempt to make after a wait.
     look: Transaction,
     /// The attempt to make if that has seen something, unless it is a pop.
@@ -40,7 +41,7 @@ pub(super) struct Blocked {
     next: Next,
     /// What it gets at its timeout if no attempt has been answered.
     refusal: Option<Error>,
-    has_found_nothing: bool,
+    pub has_found_nothing: bool,
     pause_us: u64,
     /// Roughly the memory that its node needs for it.
     pub size_bytes: usize,
@@ -63,7 +64,7 @@ pub(super) enum Unanswered {
     Refused(Error),
 }
 
-fn transaction<'a>(steps: impl Iterator<Item = (&'a Blob, Op)>) -> Transaction {
+pub(super) fn transaction<'a>(steps: impl Iterator<Item = (&'a Blob, Op)>) -> Transaction {
     let step = |(position, (key, op)): (u32, (&Blob, Op))| Step { position, key: Key::data(key.clone()), op };
     Transaction { steps: (0..).zip(steps).map(step).collect(), token: None }
 }
@@ -82,15 +83,18 @@ pub(super) fn has_items(answer: &Answer) -> bool {
 
 impl Blocked {
     pub fn new(plan: Plan, now_us: u64) -> Option<Self> {
-        let (planned, Waiting { timeout_ms, goal }) = (plan.transaction, *plan.waiting?);
-        let has_peek = plan.level >= Level::THIRD;
+        let (mut planned, Waiting { timeout_ms, goal }) = (plan.transaction, *plan.waiting?);
+        if let Goal::Move(_) = goal {
+            // It may have been given a condition, to share a transaction, in vain.
+            planned.steps.drain(..planned.steps.len() - 1);
+            planned.steps[0].position = 0;
+        }
         let look = match &goal {
             Goal::Pop { keys, .. } => transaction(keys.iter().map(|key| (key, Op::Type))),
             Goal::Move(source) => transaction([(source, Op::Type)].into_iter()),
-            Goal::ReadNew(group) => transaction(planned.steps.iter().map(|Step { key, op, .. }| {
-                let peek = || StreamOp::on_group(group.clone(), GroupAction::Peek).into();
-                (&key.name, if has_peek && op.writes() { peek() } else { op.clone() })
-            })),
+            Goal::ReadNew(group) => {
+                transaction(group_look::reads(&planned.steps, group, plan.level).into_iter())
+            }
             Goal::Read { .. } => {
                 let reads = planned.steps.iter().map(|step| (&step.key.name, step.op.clone()));
                 let last_ids = planned.steps.iter().map(|step| (&step.key.name, StreamOp::LastId.into()));
@@ -106,6 +110,7 @@ impl Blocked {
                 Transaction::default()
             },
             goal,
+            level: plan.level,
             look,
             mistyped: BTreeSet::new(),
             passed: Vec::new(),
@@ -204,7 +209,13 @@ impl Blocked {
 
     /// Takes the end of an attempt, and returns the command's own answer once it has one.
     pub fn on_answer(&mut self, answer: &Result<Answer, Error>) -> Option<Result<Answer, Error>> {
-        let pause_us = std::mem::take(&mut self.pause_us);
+        let peeked = match (self.next, &self.goal) {
+            (Next::Look, Goal::ReadNew(group)) if self.level < Level::THIRD => {
+                group_look::as_peeked(answer, self.take.steps.len(), group).map(Ok)
+            }
+            _ => None,
+        };
+        let (answer, pause_us) = (peeked.as_ref().unwrap_or(answer), std::mem::take(&mut self.pause_us));
         self.next = match (answer, self.next, &self.goal) {
             (Err(refusal @ Error::Refused(_)), ..) if self.outlasts_refusals && self.knows_its_start() => {
                 (self.refusal, self.pause_us) =

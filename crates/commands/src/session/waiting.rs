@@ -7,14 +7,19 @@ use super::pipeline::Pipeline;
 use super::{Phase, RequestId, Session};
 
 impl Session {
-    /// Whether its first command is a blocking one that has begun.
+    /// Whether a blocking command has begun.
     pub fn is_blocking(&self) -> bool {
-        self.pipeline.blocked.is_some()
+        self.pipeline.blocked.is_some() || self.pipeline.runs_pops()
     }
 
     /// Whether its first command has made a [`Request::Wait`](super::Request::Wait), and has not been answered.
     pub fn has_waited(&self) -> bool {
         self.pipeline.blocked.as_ref().is_some_and(|blocked| blocked.has_waited)
+    }
+
+    /// Whether its first command is a blocking one that has found nothing. One that has only been refused waits too.
+    pub fn has_blocked(&self) -> bool {
+        self.pipeline.blocked.as_ref().is_some_and(|blocked| blocked.has_found_nothing)
     }
 
     /// Whether this answers a blocking command's attempt that has found nothing, and so has changed nothing.

@@ -84,6 +84,12 @@ impl<H: Host> Clients<H> {
         if is_unwanted && client.tokenless.could_be_repeated() {
             client.session.stop_blocking(request);
             client.session.complete(request, Err("this node is stopping, or is cut off"));
+        } else if !is_unwanted && has_gone && !client.session.has_blocked() {
+            // It may only have half closed, and wait for its replies.
+            client.session.stop_blocking(request);
+            client
+                .session
+                .complete(request, Err("a blocking command takes nothing once its client has closed"));
         } else if is_unwanted || has_gone {
             client.session.abandon_wait(request);
         } else {

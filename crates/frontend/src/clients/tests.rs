@@ -1,5 +1,7 @@
 //! Frontends with the test in the place of the sockets, the replica and the clock. The simulator runs them in a cluster.
 
+mod closing;
+
 use skein_commands::script::ScriptCache;
 use skein_commands::{Member, NodeInfo, Session, SlowScript};
 use skein_data::{Answer, KeySource, Output, SlotMap, ValueType, WalkResult};
@@ -10,9 +12,10 @@ use crate::socket::Progress;
 const SECOND_US: u64 = 1_000_000;
 const COMMITTED: Reply = Ok(Answer::Committed(Vec::new()));
 
-/// Takes all output, and has no input.
+/// Takes all output.
 #[derive(Default)]
 struct Sink {
+    input: VecDeque<u8>,
     is_closed: bool,
     /// The output, if it is kept. Only then does the kernel tell how much has been acknowledged.
     output: Option<Vec<u8>>,
@@ -21,15 +24,16 @@ struct Sink {
 
 impl Socket for Sink {
     fn is_readable(&self) -> bool {
-        self.is_closed
+        self.is_closed || !self.input.is_empty()
     }
 
     fn has_hung_up(&self) -> bool {
         self.is_closed
     }
 
-    fn read_up_to<'a>(&mut self, _: usize, _: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
-        Ok((!self.is_closed).then_some(&[]))
+    fn read_up_to<'a>(&mut self, most: usize, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
+        let count = io::Read::read(&mut self.input, &mut buffer[..most])?;
+        Ok((count > 0 || !self.is_closed).then_some(&buffer[..count]))
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -428,7 +432,8 @@ fn a_second_after_a_close_only_writes_without_a_token_are_refused() {
     {
         let mut frontend = clients();
         connect(&mut frontend, input);
-        frontend.clients[0].socket = Sink { is_closed, output: Some(Vec::new()), is_deaf: false };
+        frontend.clients[0].socket =
+            Sink { is_closed, output: Some(Vec::new()), is_deaf: false, ..Sink::default() };
         let started = (0..10).flat_map(|turn| {
             frontend.on_polled(1_100_000 + turn);
             take_up(&mut frontend, 1_100_000 + turn)
@@ -451,7 +456,7 @@ fn a_write_behind_late_replies_starts_only_if_its_client_has_stayed_to_acknowled
             &mut frontend,
             "CLIENT SETNAME bulk-load\r\nGET k\r\nUNWATCH\r\nGET k\r\nUNWATCH\r\nSET k v\r\n",
         );
-        frontend.clients[0].socket = Sink { is_closed, output: Some(Vec::new()), is_deaf };
+        frontend.clients[0].socket = Sink { is_closed, output: Some(Vec::new()), is_deaf, ..Sink::default() };
         let mut started = take_up(&mut frontend, 1);
         for now_us in [1_500_000, later_us] {
             frontend.on_polled(now_us);

@@ -1,0 +1,20 @@
+# Hundreds of blocking pops had their pipeline's later writes refused
+
+Status: fixed. Found by a model testing the fixes to blocking commands. 0.2.0 does not have it.
+
+## Cause
+
+Each pop [looks before it takes](closed-waiter-takes-a-later-job.md), which is two rounds. A write behind them [is refused after 2 s](late-write-lands-by-default.md).
+
+## Fix
+
+Once a long pipeline has waited 0.1 s, one read counts the elements of its next pops' keys. The pops that those suffice for share one transaction with their neighbours, so no write goes to an empty queue.
+Conditions decline it as a whole if another client was quicker, and the pops then go on singly. `XREAD` and `XREADGROUP` with `BLOCK` still take their own rounds.
+
+## Tests
+
+`blocking_pops_of_full_queues_share_transactions` and `catching_up_changes_no_reply` in `crates/commands/tests/session/catching_up.rs`.
+
+## Cost
+
+One more read for a pop of such a pipeline whose queue is empty.
