@@ -18,4 +18,4 @@ It cannot be given the element. A closed socket and a half-closed one send the s
 
 ## Test
 
-`a_client_that_half_closes_behind_a_pop_is_told_that_it_has_taken_nothing` in `crates/frontend/src/clients/tests/closing.rs`.
+`a_client_that_half_closes_behind_a_pop_is_told_that_it_has_taken_nothing` in `crates/frontend/src/clients/tests.rs`.

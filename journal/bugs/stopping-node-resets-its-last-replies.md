@@ -23,7 +23,7 @@ So while replies are unacknowledged, the node now throws away the unread input b
 What stays: a stop must end. So replies are lost if they do not fit in the two kernels within 3 s, or if the client sends again after the close and before it reads.
 
 A pipeline that outlasted the second of grace was answered only in part, which a library that resends whole pipelines then repeated. Now a connection whose input is held back is read on, and its further writes without a token are refused.
-`a_pipeline_that_outlasts_a_stop_is_answered_to_its_end` in `crates/frontend/src/clients/tests/closing.rs` shows that.
+`a_pipeline_that_outlasts_a_stop_is_answered_to_its_end` in `crates/frontend/src/clients/tests.rs` shows that. Refusing them one a turn, as for their age, got through only 135,000 before the process ended, so the session does it.
 
 ## Test
 

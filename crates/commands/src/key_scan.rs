@@ -8,6 +8,7 @@ use skein_data::{Blob, Walk, WalkResult};
 
 use crate::error::Error;
 use crate::filter::Filter;
+use crate::random_key::Draw;
 use crate::resp::Writer;
 
 /// What each key counts for in the reply to `KEYS`, besides its name.
@@ -29,12 +30,7 @@ enum Goal {
     /// One page, and the cursor for the next.
     Page,
     All,
-    /// Any key. The walk begins at a random cursor. If it finds none, it is followed by one over the cursors before that. A key
-    /// that moves can escape both, so only a snapshot shows that there is none.
-    Random {
-        /// The walks that are left, the next one last.
-        fallbacks: Vec<Walk>,
-    },
+    Random(Box<Draw>),
 }
 
 impl KeyScan {
@@ -47,11 +43,8 @@ impl KeyScan {
     }
 
     pub fn random(walk: Walk) -> Self {
-        let cursor = walk.visible_from(fastrand::u64(walk.cursor..walk.end.max(walk.cursor + 1)));
-        let short = Walk { names_wanted: Some(1), ..walk.clone() };
-        let goal =
-            Goal::Random { fallbacks: vec![walk.at_one_instant(), Walk { end: cursor, ..short.clone() }] };
-        Self { goal, ..Self::page(Walk { cursor, ..short }, Filter::default()) }
+        let (draw, first) = Draw::new(walk);
+        Self { goal: Goal::Random(Box::new(draw)), ..Self::page(first, Filter::default()) }
     }
 
     pub fn walk(&self) -> &Walk {
@@ -74,13 +67,8 @@ impl KeyScan {
         match &mut self.goal {
             Goal::Page => false,
             Goal::All => self.walk.cursor < self.walk.end && self.found_bytes <= MAX_OUTPUT_BYTES,
-            Goal::Random { .. } if self.found.is_empty() && self.walk.cursor < self.walk.end => {
-                // It has passed only deleted keys, and there may be many more.
-                self.walk.names_wanted = Some(KEYS_PER_PAGE);
-                true
-            }
-            Goal::Random { fallbacks } => {
-                fallbacks.pop_if(|_| self.found.is_empty()).map(|walk| self.walk = walk).is_some()
+            Goal::Random(draw) => {
+                draw.next_walk(&self.walk, &mut self.found).map(|next| self.walk = next).is_some()
             }
         }
     }
@@ -88,9 +76,8 @@ impl KeyScan {
     /// Writes the reply, once it has all its pages.
     pub fn write<'a, 'w>(&self, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
         let Self { walk, found, .. } = self;
-        match self.goal {
-            Goal::Random { .. } if found.is_empty() => return out.null(),
-            Goal::Random { .. } => return out.bulk(&found[fastrand::usize(..found.len())]),
+        match &self.goal {
+            Goal::Random(draw) => return if let Some(key) = &draw.key { out.bulk(key) } else { out.null() },
             Goal::All if self.found_bytes > MAX_OUTPUT_BYTES => return out.error(&Error::TooManyKeys),
             Goal::All => {}
             Goal::Page => {

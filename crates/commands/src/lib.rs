@@ -29,6 +29,7 @@ mod node;
 mod one_clock;
 mod plan;
 mod procedure;
+mod random_key;
 mod reply;
 mod resp;
 mod saved_answer;

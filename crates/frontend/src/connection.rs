@@ -250,9 +250,10 @@ impl<S: Socket> Client<S> {
         let is_held_back =
             self.read_ahead.has_due(now_us) || (self.socket.is_readable() && !self.session.wants_input());
         if is_held_back && self.tokenless.could_be_repeated() {
-            self.tokenless.end()
+            self.tokenless.end();
+            self.session.refuse_writes("this node is stopping");
         } else {
-            self.end_input()
+            self.end_input();
         }
     }
 

@@ -1,6 +1,7 @@
 //! The state machine of one client connection: which request runs next, and when to stop reading.
 
 mod blocked;
+mod catching_up;
 mod combine;
 mod counting;
 mod group_look;
@@ -201,6 +202,11 @@ impl Session {
         if self.phase == Phase::Open {
             self.phase = Phase::InputEnded;
         }
+    }
+
+    /// Has its pipeline refuse every write without a token that has yet to start.
+    pub fn refuse_writes(&mut self, why: &'static str) {
+        self.pipeline.refusal = Some(why);
     }
 
     /// Whether to read from the client. The input stays bounded only if this is heeded before every read.

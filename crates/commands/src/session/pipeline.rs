@@ -5,8 +5,6 @@
 //! transaction: running them at a single instant is one way of running them in order. [`Combination`] has the two ways to
 //! do that. Whatever such a transaction leaves unanswered has had no effect, and stays in the queue.
 
-mod catching_up;
-
 use std::collections::VecDeque;
 
 use skein_data::{Answer, Rejection, Warm};
@@ -33,15 +31,15 @@ const KEPT_ENTRIES: usize = 64;
 
 const WARMED_ENTRIES: usize = 4;
 
-struct Entry {
-    command: &'static str,
-    work: Work,
-    protocol: Protocol,
-    size_bytes: usize,
+pub(super) struct Entry {
+    pub command: &'static str,
+    pub work: Work,
+    pub protocol: Protocol,
+    pub size_bytes: usize,
     /// Nothing after this entry may share its transaction, because that has been tried and has failed.
-    is_last: bool,
-    delay: Delay,
-    stamp_us: u64,
+    pub is_last: bool,
+    pub delay: Delay,
+    pub stamp_us: u64,
 }
 
 impl Entry {
@@ -66,11 +64,11 @@ impl Entry {
 
 #[derive(Default)]
 pub(super) struct Pipeline {
-    queue: VecDeque<Entry>,
+    pub queue: VecDeque<Entry>,
     /// How many entries at the front the node is working on.
-    running: usize,
+    pub running: usize,
     window: Window,
-    size_bytes: usize,
+    pub size_bytes: usize,
     /// Those for the next block.
     watches: Watches,
     /// Those that have become guards of the block at the front.
@@ -82,7 +80,9 @@ pub(super) struct Pipeline {
     /// Set while the entry at the front is a blocking command that has started.
     pub blocked: Option<Box<Blocked>>,
     /// Set from the read that precedes several blocking pops until they start.
-    stock: Option<Stock>,
+    pub stock: Option<Stock>,
+    /// See [`Session::refuse_writes`](crate::Session::refuse_writes).
+    pub refusal: Option<&'static str>,
     subscriber: Option<Subscriber>,
 }
 
@@ -220,7 +220,9 @@ impl Pipeline {
                         self.guarding = std::mem::take(&mut self.watches);
                         error = self.guarding.guard(plan, node).err();
                     }
+                    let is_tokenless = |_: &_| plan.transaction.token.is_none() && plan.transaction.writes();
                     match error
+                        .or_else(|| self.refusal.filter(is_tokenless).map(|why| Error::Refused(why.into())))
                         .or_else(|| plan.level_refusal(node))
                         .or_else(|| entry.delay.refusal().cloned())
                     {
@@ -303,7 +305,7 @@ impl Pipeline {
 
     /// Combines the units at the front, if there are several. Their plans stay, in case they must be sent again. Blocking
     /// commands may be among the first `stocked` entries.
-    fn combine(&mut self, stocked: usize, node: &dyn NodeInfo) -> Option<Combined> {
+    pub fn combine(&mut self, stocked: usize, node: &dyn NodeInfo) -> Option<Combined> {
         self.window.widen_if_due(node);
         let mut combination = Combination::new(self.window.units(), !self.watches.is_empty(), node);
         for (at, entry) in self.queue.iter().enumerate() {

@@ -93,7 +93,9 @@ impl Timekeeper {
         let sample_ms = uncommitted.front().map_or(window.token_clock_ms, |&(_, date_ms)| date_ms);
         window.floor_ms =
             window.floor_ms.max(history.record(window.now_ms, sample_ms, keep_ms).min(wall_floor_ms));
-        window.wall_floor_ms = wall_floor_ms.max(self.inherited_floor_ms);
+        // The shard's time began at the Unix time, so it vouches for a new token while the wall clock is ahead.
+        window.wall_floor_ms =
+            wall_floor_ms.min(window.now_ms.saturating_sub(keep_ms)).max(self.inherited_floor_ms);
         *window
     }
 

@@ -167,6 +167,17 @@ fn wrong_clocks_shut_out_no_token_once_corrected() -> TestResult {
 }
 
 #[test]
+fn clocks_that_jump_ahead_shut_out_no_new_token() -> TestResult {
+    let mut shard = Shard::new()?;
+    shard.set_clocks(DAY_MS);
+    let sent_ms = shard.now_ms();
+    assert_eq!(shard.once("first", Some(sent_ms))?, Some(1));
+    shard.run(3 * KEEP_MS)?;
+    let answers = [shard.once("new", Some(shard.now_ms()))?, shard.once("first", Some(sent_ms))?];
+    ensure(answers == [Some(2), None], answers)
+}
+
+#[test]
 fn a_forgotten_token_stays_expired_when_the_clocks_go_back() -> TestResult {
     let mut shard = Shard::new()?;
     let sent_ms = shard.now_ms();

@@ -1,9 +1,14 @@
 //! What a pipeline does once it has fallen behind, since a write without a token that waits too long is refused.
 //!
-//! Its blocking pops then [share transactions](crate::session::stock). And a command about the node no longer ends its neighbours'
+//! Its blocking pops then [share transactions](super::stock). And a command about the node no longer ends its neighbours'
 //! transaction. It runs after that, and the later replies wait for it.
 
-use super::{Blocked, Combined, Delay, Entry, Pipeline, Request, Stock};
+use super::Request;
+use super::blocked::Blocked;
+use super::combine::Combined;
+use super::overdue::Delay;
+use super::pipeline::{Entry, Pipeline};
+use super::stock::Stock;
 use crate::NodeInfo;
 use crate::interpreter::Work;
 use crate::limits::{MAX_AGE_US, MAX_MERGED_COMMANDS};
@@ -21,12 +26,12 @@ const SHORT_ENTRIES: usize = 16;
 type Passed = Vec<(Entry, usize)>;
 
 impl Entry {
-    pub(super) fn plan(&self) -> Option<&Plan> {
+    pub fn plan(&self) -> Option<&Plan> {
         if let Work::Run(plan, _) = &self.work { Some(plan) } else { None }
     }
 
     /// `CLIENT KILL` and `CLIENT UNBLOCK` bear on what later commands find.
-    pub(super) fn only_concerns_node(&self) -> bool {
+    pub fn only_concerns_node(&self) -> bool {
         match &self.work {
             Work::Inquiry(inquiry) => {
                 !matches!(&inquiry.survey, Survey::Clients(all) if all.action.is_some())
@@ -35,7 +40,7 @@ impl Entry {
         }
     }
 
-    pub(super) fn write_or_keep(self, passed: &mut Passed, output: &mut Buffer) {
+    pub fn write_or_keep(self, passed: &mut Passed, output: &mut Buffer) {
         match &self.work {
             Work::Reply(text) => output.tail().extend_from_slice(text),
             _ => passed.push((self, output.unread().len())),
@@ -45,7 +50,7 @@ impl Entry {
 
 impl Pipeline {
     /// A short one that a fault has held up would gain nothing.
-    pub(super) fn is_behind(&self, node: &dyn NodeInfo) -> bool {
+    pub fn is_behind(&self, node: &dyn NodeInfo) -> bool {
         self.queue.len() > SHORT_ENTRIES && node.monotonic_us() >= self.queue[0].stamp_us + BEHIND_US
     }
 
@@ -55,7 +60,7 @@ impl Pipeline {
     }
 
     /// The next request for the blocking command at the front and its neighbours. `None` if it goes on alone, as [`Blocked`].
-    pub(super) fn start_blocking(&mut self, node: &dyn NodeInfo) -> Option<Request> {
+    pub fn start_blocking(&mut self, node: &dyn NodeInfo) -> Option<Request> {
         if let Some(mut stock) = self.stock.take() {
             let is_served = |entry: &mut Entry| match &mut entry.work {
                 Work::Run(plan, _) => stock.serve(plan),
@@ -82,7 +87,7 @@ impl Pipeline {
     }
 
     /// Returns the `passed` entries to the front, with the replies that follow each.
-    pub(super) fn put_back(&mut self, passed: Passed, output: &mut Buffer) {
+    pub fn put_back(&mut self, passed: Passed, output: &mut Buffer) {
         for (entry, earlier_bytes) in passed.into_iter().rev() {
             let (later_bytes, tail) = (output.unread().len() - earlier_bytes, output.tail());
             let work = Work::Reply(tail.split_off(tail.len() - later_bytes).into());
