@@ -12,7 +12,7 @@ None but the last was built. These are reasons, not measurements.
 
 | | Why not |
 | --- | --- |
-| Parity in each table | Needs no peer, but mends only as much as was paid for in advance. |
+| Parity in each table | Needs no peer, but mends only as much as was paid for in advance. It was [added later](parity.md). |
 | Copy the peer's present records | Wrong whenever the peer is ahead: the replica would apply the add twice. |
 | Make tables identical on all replicas, as TigerBeetle does | Then a block can simply be fetched. But all replicas would flush and merge at the same moment, and [staggering them](more-data-than-memory.md) is what hides that from clients. |
 | A log index in every row on disk | Costs about a tenth more room for small keys, and a merge drops the old version all the same. |

@@ -1,4 +1,4 @@
-# One flipped bit on the last live copy stops the whole shard
+# Wide damage on the last live copy stops the whole shard
 
 Status: open.
 
@@ -12,7 +12,9 @@ A damaged table cannot be sent in a snapshot. So the replica that lags gets none
 
 ## Fix
 
-None yet. A wrong one would turn this wait into a loss. The damaged value is on no running disk, so any fix lets the shard move on without it. Nobody has yet shown how the dead replica's copy then stays usable.
+In part. A table's [parity](../parity.md) mends flipped bits, and up to 16 KiB in a row. That leaves wider damage, and tables that 0.2.0 has written.
+
+For those there is no fix yet. A wrong one would turn this wait into a loss. The damaged value is on no running disk, so any fix lets the shard move on without it. Nobody has yet shown how the dead replica's copy then stays usable.
 
 ## Test
 

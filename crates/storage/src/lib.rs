@@ -9,7 +9,7 @@
 //!   checkpoint, and the node applies the log again from there.
 //!
 //! Both live in a [`DataDir`]. Everything that is read from it is checked against a checksum, and nothing
-//! is ever repaired by guessing. After [`Error::Damaged`] a peer sends the keys that are missing. After [`Error::Corrupt`]
+//! is ever repaired by guessing. After [`Error::Damaged`] the table's parity or a peer gives back the keys that are missing. After [`Error::Corrupt`]
 //! the node moves both to its [`Quarantine`], and its peers send it a snapshot. It does the same after [`Error::Foreign`], for
 //! every file says which cluster, shard and origin it belongs to.
 //!
@@ -49,5 +49,5 @@ pub use quarantine::{Quarantine, Quarantined};
 pub use reserve::Reserve;
 pub use store::{
     Direction, KeySnapshot, LocalTables, MAX_PATCH_BYTES, Pinned, Reader, Repairs, Skipped, StagedSnapshot,
-    Writer,
+    Writer, parity_counterpart,
 };

@@ -52,12 +52,15 @@ pub struct Damage {
 
 impl Damage {
     /// Flips a bit in each table that holds the key `past:{number}`, at each offset that `aim` picks, given the table
-    /// and the value's offset.
+    /// and the value's offset. The same happens to the parity, so that only a peer can repair it.
     pub fn new(cluster: &Cluster, id: &str, number: u64, aim: fn(&[u8], usize) -> Vec<usize>) -> Self {
         let (data, value) = (cluster.local.data_dir(id), archive_value(number));
         let flipped = tables(&data).into_iter().filter_map(|(name, bytes)| {
             let at = bytes.windows(32).position(|window| window == &value.as_bytes()[..32])?;
-            Some(aim(&bytes, at).into_iter().map(move |at| (name.clone(), at)))
+            let offsets = aim(&bytes, at)
+                .into_iter()
+                .flat_map(|at| [Some(at), skein_storage::parity_counterpart(&bytes, at)]);
+            Some(Vec::from_iter(offsets.flatten().map(|at| (name.clone(), at))))
         });
         let flipped: Vec<_> = flipped.flatten().collect();
         assert!(!flipped.is_empty(), "past:{number} is in no table of {id}");

@@ -117,6 +117,26 @@ fn a_range_that_is_damaged_everywhere_is_reported_as_beyond_repair() {
     assert!(IDS.iter().all(|id| !cluster.local.data_dir(id).join("quarantine").exists()));
 }
 
+#[test]
+fn a_page_that_is_lost_on_every_replica_is_mended_without_peers() {
+    let (cluster, value) = (archive(), archive_value(1));
+    for id in IDS {
+        cluster.fault(Fault::Kill, id);
+        for path in disk::files(&cluster.local.data_dir(id).join("store")).unwrap() {
+            let found = fs::read(&path).unwrap().windows(32).position(|it| it == &value.as_bytes()[..32]);
+            let file = fs::File::options().write(true).open(path).unwrap();
+            found.into_iter().for_each(|at| file.write_all_at(&[0; 4096], at as u64 / 4096 * 4096).unwrap());
+        }
+    }
+    IDS.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    for id in IDS {
+        cluster.make_leader(id);
+        check_archive(&cluster, id);
+        eventually("the repair", || metric(&cluster, id, "skein_tables_repaired_total") > 0);
+        assert_eq!(metric(&cluster, id, "skein_repair_fetched_bytes_total"), 0);
+    }
+}
+
 /// Puts a new copy of the program in `scratch`, as an upgrade does.
 fn install(scratch: &Path) -> PathBuf {
     let (draft, program) = (scratch.join("draft"), scratch.join("skein"));

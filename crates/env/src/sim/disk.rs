@@ -175,22 +175,26 @@ impl Disk {
             .collect()
     }
 
-    /// Flips a bit of a file, or makes a sector of it unreadable.
-    pub fn rot(&self, path: &Path) -> Option<()> {
+    /// Flips a bit of a file, or makes a sector of it unreadable. Given the contents and that place, `also` may name a second.
+    pub fn rot(&self, path: &Path, also: impl FnOnce(&[u8], usize) -> Option<usize>) -> Option<()> {
         let state = &mut *self.state();
         let inode = state.image.find(path.strip_prefix(self.root()).ok()?)?;
         let contents = &mut state.image.inodes[inode];
         // Most of a new segment is blank: each sector has only zeros before its checksum.
         let is_data = |(at, &byte): (usize, &u8)| byte != 0 && at % SECTOR_BYTES < SECTOR_BYTES - 8;
         let at = state.rng.usize(..=contents.current.iter().enumerate().rposition(is_data)?);
+        let places = [at].into_iter().chain(also(&contents.current, at));
         if state.rng.u8(..4) == 0 {
-            state.bad_sectors.insert((inode, at / SECTOR_BYTES));
+            state.bad_sectors.extend(places.map(|at| (inode, at / SECTOR_BYTES)));
             state.count("bad sector", 1);
             return Some(());
         }
         let bit = 1 << state.rng.u8(..8);
-        *contents.synced.get_mut(at)? ^= bit;
-        contents.current[at] ^= bit;
+        contents.synced.get(places.clone().max()?)?;
+        for at in places {
+            contents.synced[at] ^= bit;
+            contents.current[at] ^= bit;
+        }
         state.count("flipped bit", 1);
         Some(())
     }

@@ -283,7 +283,9 @@ impl Replica {
     fn rot_a_file(&mut self) {
         let part = if self.rng.u8(..12) == 0 { "data/log" } else { "data/store" };
         let paths = self.disk.files_in(&self.disk.root().join(part));
-        self.rng.choice(paths).and_then(|path| self.disk.rot(&path));
+        let needs_peer = self.rng.u8(..5) > 0;
+        let also = |file: &[u8], at| crate::store::parity_counterpart(file, at).filter(|_| needs_peer);
+        self.rng.choice(paths).and_then(|path| self.disk.rot(&path, also));
     }
 
     /// Reads everything, with as much repair as the lookups need.

@@ -65,7 +65,7 @@ pub use self::repair::{MAX_PATCH_BYTES, Repairs};
 use self::shared::Store;
 pub use self::snapshot::{LocalTables, StagedSnapshot};
 use self::table::FileManager;
-pub use self::table::{Direction, Skipped};
+pub use self::table::{Direction, Skipped, parity_counterpart};
 use self::version_set::{Listener, VersionSet};
 use crate::error::{At, Error};
 use crate::folder::OwnFolder;

@@ -130,7 +130,7 @@ impl Reader {
         self.store.versions.manifest().checkpoint.position.index
     }
 
-    /// The size of the store's tables, but for their footers, which add a page and under 2% to each.
+    /// The size of the store's tables, but for their footers and parity, which add up to 20 KiB and under 5% to each.
     pub fn disk_bytes(&self) -> u64 {
         self.store.versions.manifest().tables().map(|table| table.bytes()).sum()
     }
@@ -143,7 +143,8 @@ impl Reader {
     /// The free space that the store needs to give any back: for saving what is in memory, and then for rewriting one table.
     pub fn reclaim_bytes(&self) -> u64 {
         let (manifest, unsaved_bytes) = (self.store.versions.manifest(), self.unsaved_bytes());
-        let table_bytes = manifest.tables().map(|table| table.bytes()).fold(unsaved_bytes, u64::max);
+        let table_bytes =
+            manifest.tables().map(|table| table.bytes_with_parity()).fold(unsaved_bytes, u64::max);
         // The next manifest is written beside this one.
         unsaved_bytes + table_bytes + manifest.checkpoint.txn_table.len() as u64
     }

@@ -1,7 +1,8 @@
 //! One replica's store is damaged and a second replica is dead. These tests run the real log and store.
 
 use skein_data::{Answer, Key, Op, Output, Step, Transaction};
-use skein_protocol::Settings;
+use skein_protocol::{NodeId, Settings};
+use skein_sim::world::World;
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
@@ -10,6 +11,11 @@ const FOREVER_US: u64 = 1_000_000 * MS;
 
 /// Each test must pass whichever way the disk threads are scheduled.
 const SCHEDULES: std::ops::Range<u64> = 0..8;
+
+/// Damages a value in a node's tables.
+type Damage = fn(&mut World, NodeId, &[u8]) -> bool;
+const ONE_BIT: Damage = World::flip_one_bit_of_value;
+const BEYOND_PARITY: Damage = World::damage_value;
 
 fn keeping_no_log() -> Settings {
     let mut settings = settings(1);
@@ -200,18 +206,19 @@ fn write_and_checkpoint(cluster: &mut TestCluster, steps: &[(&str, &[&str])]) ->
 
 /// Restarts all replicas, each with a flipped bit where its value begins.
 fn restart_with_damage(cluster: &mut TestCluster, values: [impl AsRef<[u8]>; 3]) -> TestResult {
-    restart_some_with_damage(cluster, &NAMES, values)
+    restart_some_with_damage(cluster, &NAMES, values, BEYOND_PARITY)
 }
 
 fn restart_some_with_damage(
     cluster: &mut TestCluster,
     names: &[&str],
     values: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    damage: Damage,
 ) -> TestResult {
     for (name, value) in names.iter().zip(values) {
         cluster.world.crash(node(name)?, 0);
         let value = value.as_ref();
-        ensure(cluster.world.damage_value(node(name)?, &value[..value.len().min(7)]), name)?;
+        ensure(damage(&mut cluster.world, node(name)?, &value[..value.len().min(7)]), name)?;
     }
     names.iter().try_for_each(|name| node(name).map(|node| cluster.world.start(node)))?;
     cluster.run(1_000 * MS)
@@ -295,18 +302,19 @@ fn outlast_overlapping_holes(
     requests: &[&str],
     marked: &str,
     read: &str,
+    damage: Damage,
 ) -> TestResult<Option<Vec<Output>>> {
     let mut cluster = TestCluster::with_storage(settings(1), seed)?;
     let set = format!("set p0 {}", wallet(0));
     write_and_checkpoint(&mut cluster, &[(&set, &NAMES[..2]), ("append p0 +", &["s0c"])])?;
     // They are stuck from now on, or they would checkpoint after a flush.
-    restart_some_with_damage(&mut cluster, &NAMES[..2], [wallet(0), wallet(0)])?;
+    restart_some_with_damage(&mut cluster, &NAMES[..2], [wallet(0), wallet(0)], damage)?;
     for (at, request) in requests.iter().enumerate() {
         let checkpointing = if at + 1 < requests.len() { &NAMES[2..] } else { &[] };
         request.split("; ").try_for_each(|request| write_and_checkpoint(&mut cluster, &[(request, &[])]))?;
         checkpoint(&mut cluster, checkpointing)?;
     }
-    restart_some_with_damage(&mut cluster, &["s0c"], [marked])?;
+    restart_some_with_damage(&mut cluster, &["s0c"], [marked], damage)?;
     let nodes: Vec<_> = NAMES.into_iter().map(node).collect::<TestResult<_>>()?;
     for _ in 0..60 {
         let ticket = cluster.ask("s0a", read).ok();
@@ -325,7 +333,7 @@ fn expect_healing(requests: &[&str], marked: &str, expected: [&str; 2]) -> TestR
     let expected =
         expected.map(|value| if value.is_empty() { Output::Nil } else { Output::String(value.into()) });
     for seed in SCHEDULES {
-        let found = outlast_overlapping_holes(seed, requests, marked, "get p0, get a0")?;
+        let found = outlast_overlapping_holes(seed, requests, marked, "get p0, get a0", BEYOND_PARITY)?;
         ensure(found.as_deref() == Some(&expected[..]), (seed, found))?;
     }
     Ok(())
@@ -361,7 +369,8 @@ fn a_key_that_no_peer_can_read_does_not_block_the_repair_of_the_expiry_index() -
     // Only the index has a deadline as plain bytes.
     let set = format!("set a0 a for {}, set p0 short for 900000", u64::from_be_bytes(*b"\0\0MARK\0\0"));
     for seed in SCHEDULES {
-        let found = outlast_overlapping_holes(seed, &[&set, "append a0 +"], "MARK", "get p0, get a0")?;
+        let found =
+            outlast_overlapping_holes(seed, &[&set, "append a0 +"], "MARK", "get p0, get a0", BEYOND_PARITY)?;
         ensure(
             found == Some(["short", "a+"].map(|value| Output::String(value.into())).into()),
             (seed, found),
@@ -375,7 +384,7 @@ fn a_key_that_no_peer_can_read_does_not_block_the_repair_of_the_expiry_index() -
 #[should_panic(expected = "the shard does not serve")]
 fn replicas_repair_each_other_although_a_hole_had_the_last_write_of_a_key_that_no_peer_can_read() {
     let requests = ["set a0 7654321, delete p0", "append a0 +"];
-    let found = outlast_overlapping_holes(0, &requests, "7654321", "get p0, get a0");
+    let found = outlast_overlapping_holes(0, &requests, "7654321", "get p0, get a0", BEYOND_PARITY);
     assert!(found.unwrap().is_some(), "the shard does not serve");
 }
 
@@ -383,8 +392,46 @@ fn replicas_repair_each_other_although_a_hole_had_the_last_write_of_a_key_that_n
 #[test]
 #[should_panic(expected = "the shard does not serve")]
 fn replicas_repair_each_other_although_one_range_is_in_a_hole_on_all_of_them() {
-    let found = outlast_overlapping_holes(0, &["set p0 short", "append a0 +"], &wallet(0), "get p0, get a0");
+    let found = outlast_overlapping_holes(
+        0,
+        &["set p0 short", "append a0 +"],
+        &wallet(0),
+        "get p0, get a0",
+        BEYOND_PARITY,
+    );
     assert!(found.unwrap().is_some(), "the shard does not serve");
+}
+
+/// The two cases above, and one in which the value is in no log either.
+#[test]
+fn a_flipped_bit_in_the_same_keys_of_every_replica_stops_nothing() -> TestResult {
+    let text = |value: &str| Output::String(value.into());
+    for seed in SCHEDULES {
+        for (first, marked, expected) in [
+            ("set a0 7654321, delete p0", "7654321", [Output::Nil, text("7654321+")]),
+            ("set p0 short", &wallet(0), [text("short"), text("+")]),
+            ("set q0 q", &wallet(0), [text(&(wallet(0) + "+")), text("+")]),
+        ] {
+            let found =
+                outlast_overlapping_holes(seed, &[first, "append a0 +"], marked, "get p0, get a0", ONE_BIT)?;
+            ensure(found.as_deref() == Some(&expected[..]), (seed, first, found))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_flipped_bit_on_the_only_live_replica_that_is_up_to_date_stops_nothing() -> TestResult {
+    for seed in SCHEDULES {
+        let mut cluster = TestCluster::with_storage(keeping_no_log(), seed)?;
+        cluster.world.cut(node("s0a")?, node("s0c")?, FOREVER_US);
+        write_and_checkpoint(&mut cluster, &[("add n0 1, set a0 7654321", &NAMES[..2])])?;
+        ensure(ONE_BIT(&mut cluster.world, node("s0b")?, b"7654321"), "no table")?;
+        cluster.world.crash(node("s0a")?, 0);
+        cluster.world.heal();
+        expect_count(&mut cluster, "s0c", 5, "1")?;
+    }
+    Ok(())
 }
 
 /// If the shard went on without the damaged key, these repairs would raise both horizons past the dead replica, whose sound

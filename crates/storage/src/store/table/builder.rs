@@ -8,7 +8,7 @@ use skein_env::fs::File;
 use skein_env::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{Table, TableFile, TableMetadata, block_checksum, footer, hash_index};
+use super::{Table, TableFile, TableMetadata, block_checksum, footer, hash_index, parity};
 use crate::compression;
 use crate::error::{At, Error};
 use crate::store::encoding::{self, SortKey, SortPrefix};
@@ -38,6 +38,7 @@ pub(in crate::store) struct Builder {
     written_at: Instant,
     burst_bytes: usize,
     hasher: Xxh3Default,
+    parity: parity::Encoder,
     /// The rows of the current block, and where the last one's name lies among them.
     block: Vec<u8>,
     last_name: Range<usize>,
@@ -73,6 +74,7 @@ impl Builder {
             written_bytes: 0,
             written_at: Instant::now(),
             hasher: Xxh3Default::new(),
+            parity: parity::Encoder::default(),
             block: Vec::new(),
             last_name: 0..0,
             block_rows: 0,
@@ -124,7 +126,10 @@ impl Builder {
             self.write_if_due()?;
         }
         let label = self.file.file_manager.label.get();
-        let footer = footer::append(&mut self.buffer, self.written_bytes, &self.ends, &label, self.salt);
+        self.parity.update(&self.buffer);
+        let parity = std::mem::take(&mut self.parity).finish();
+        let footer =
+            footer::append(&mut self.buffer, self.written_bytes, &self.ends, &label, self.salt, &parity);
         // The file may have held a longer table. The last write syncs its size too.
         self.handle.set_len((self.written_bytes + self.buffer.len()) as u64).at(&self.file.path)?;
         self.write()?;
@@ -162,6 +167,7 @@ impl Builder {
         self.file.file_manager.rate_limiter.wait(self.written_at, self.buffer.len());
         (self.written_at, self.burst_bytes) =
             (Instant::now(), self.file.file_manager.rate_limiter.burst_bytes());
+        self.parity.update(&self.buffer);
         self.write()
     }
 

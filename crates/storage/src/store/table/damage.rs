@@ -1,7 +1,8 @@
 //! Tracking and diagnosing corruption in a table.
 //!
 //! Any read that fails marks the table as damaged, for good: it will be replaced. A **diagnosis** then reads every block,
-//! and finds the **holes**, which are the ranges of keys that the unreadable blocks may have held. A read error may
+//! mends what the table's [parity](super::parity) can, and finds the **holes**, which are the ranges of keys that the other
+//! unreadable blocks may have held. A read error may
 //! pass, so a hole that has no patch is read again.
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use skein_env::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Table;
+use super::parity::Decoder;
 use crate::Error;
 use crate::files::{self, BURST_BYTES, Pages};
 use crate::store::encoding::{Bounds, SortKey};
@@ -27,6 +29,8 @@ pub(super) struct Health {
     /// What was first found wrong.
     damage: OnceLock<String>,
     diagnosis: Mutex<Option<Arc<Diagnosis>>>,
+    /// The blocks that the parity has given back, by number.
+    mended: Mutex<BTreeMap<usize, Vec<u8>>>,
     /// When it was last written or verified. `None` if that was before the store was opened.
     verified_at: Mutex<Option<Instant>>,
 }
@@ -34,7 +38,7 @@ pub(super) struct Health {
 pub(in crate::store) struct Diagnosis {
     /// The blocks that can be read, in order.
     pub intact: Vec<usize>,
-    /// In order. There is none if the damage is in the hash index or the list of blocks, or only on disk and not in the cache.
+    /// In order. There is none if the damage is mended, or is in the hash index or the list of blocks, or only on disk and not in the cache.
     pub holes: Vec<Hole>,
 }
 
@@ -68,6 +72,7 @@ impl Health {
         Self {
             damage: OnceLock::new(),
             diagnosis: Mutex::default(),
+            mended: Mutex::default(),
             verified_at: Some(Instant::now()).into(),
         }
     }
@@ -91,8 +96,10 @@ impl Table {
 
     /// Finds the holes, unless that has been done and they are still there. Only those that are `unpatched` are checked.
     pub fn diagnose(&self, space: Space, unpatched: impl Fn(&Hole) -> bool) -> Arc<Diagnosis> {
-        let earlier = self.diagnosis();
-        let has_healed = |hole: &Hole| unpatched(hole) && self.retry(space, hole);
+        let (earlier, parity) = (self.diagnosis(), self.metadata.footer.parity());
+        let mut decoder =
+            parity.min().map(|offset| Decoder::new(&self.handle, self.bytes() as usize, offset));
+        let has_healed = |hole: &Hole| unpatched(hole) && self.retry(space, hole, decoder.as_mut());
         if let Some(diagnosis) = earlier.clone().filter(|earlier| !earlier.holes.iter().any(has_healed)) {
             return diagnosis;
         }
@@ -106,7 +113,7 @@ impl Table {
             Hole { bounds, patches, blocks, retries: 0.into() }
         };
         for block in 0..self.ends.len() {
-            let Ok(rows) = self.rows(space, block) else {
+            let Some(rows) = self.read_or_mend(space, block, decoder.as_mut()) else {
                 failed_from.get_or_insert(block);
                 continue;
             };
@@ -120,10 +127,36 @@ impl Table {
         self.health.diagnosis.lock().insert(Arc::new(Diagnosis { intact, holes })).clone()
     }
 
-    /// Whether the next of the hole's blocks is sound after all. A disk may take seconds to fail a read, so they take turns.
-    fn retry(&self, space: Space, hole: &Hole) -> bool {
-        let block = hole.blocks.start + hole.retries.fetch_add(1, Relaxed) % hole.blocks.len();
-        self.rows(space, block).is_ok()
+    /// Whether the next of the hole's blocks is sound after all. A disk may take seconds to fail a read, so they take turns,
+    /// and the parity, which needs all of them read, is tried ever more seldom.
+    fn retry(&self, space: Space, hole: &Hole, decoder: Option<&mut Decoder<File>>) -> bool {
+        let retries = hole.retries.fetch_add(1, Relaxed);
+        let block = hole.blocks.start + retries % hole.blocks.len();
+        self.read_or_mend(space, block, decoder.filter(|_| retries.is_power_of_two())).is_some()
+    }
+
+    fn read_or_mend(
+        &self,
+        space: Space,
+        block: usize,
+        decoder: Option<&mut Decoder<File>>,
+    ) -> Option<Vec<(SortKey, Vec<u8>)>> {
+        self.rows(space, block).ok().or_else(|| {
+            let bytes = decoder?.read(self.span(block));
+            self.checked(block, &bytes).ok()?;
+            self.health.mended.lock().insert(block, bytes);
+            self.rows(space, block).ok()
+        })
+    }
+
+    /// A block's bytes, from the disk unless it has been mended.
+    pub(super) fn read_block(&self, block: usize) -> Result<Vec<u8>, Error> {
+        if let Some(mended) = self.damage().and_then(|_| self.health.mended.lock().get(&block).cloned()) {
+            return Ok(mended);
+        }
+        let span = self.span(block);
+        let mut bytes = vec![0; span.len()];
+        self.read_at(&mut bytes, span.start as u64).map(|()| bytes)
     }
 
     /// Discards the diagnosis, because a block that it found intact has failed since.

@@ -1,8 +1,10 @@
 //! The table's footer: the offsets of its blocks, and its label.
 //!
-//! Without that list none of the table can be read, so it is stored twice. The second copy begins a page, so that no
-//! sector holds a part of both.
+//! Without that list none of the table can be read, so it is stored twice. No page holds a part of both copies.
+//!
+//! The table's [parity](super::parity) lies between them. Up to release 0.2.0 tables had none, and those programs skip it.
 
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -10,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use skein_env::fs::File;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{TableFile, TableMetadata};
+use super::{TableFile, TableMetadata, parity};
 use crate::error::{At, Error};
 use crate::files::{self, PAGE_BYTES};
 use crate::label::Label;
@@ -28,21 +30,32 @@ impl Location {
     pub fn start(&self) -> u64 {
         self.offsets[0]
     }
+
+    /// Where the parity lies. It is empty if the table has none.
+    pub fn parity(&self) -> Range<usize> {
+        let [first, second] = self.offsets.map(|offset| offset as usize);
+        let start = (first + self.bytes).next_multiple_of(PAGE_BYTES);
+        start..second.min(start + parity::bytes_for(first))
+    }
 }
 
-/// Adds both copies to `buffer`, which lies at `buffer_offset` in the file.
+/// Adds both copies and the parity to `buffer`, which lies at `buffer_offset` in the file.
 pub(super) fn append(
     buffer: &mut Vec<u8>,
     buffer_offset: usize,
     ends: &[u32],
     label: &Label,
     salt: u64,
+    parity: &[u8],
 ) -> Location {
     let mut footer: Vec<_> = ends.iter().flat_map(|end| end.to_le_bytes()).collect();
     footer.extend(files::seal_with_length(&(label, salt)));
     let first = buffer_offset + buffer.len();
-    let second = (first + footer.len()).next_multiple_of(PAGE_BYTES);
+    let between = (first + footer.len()).next_multiple_of(PAGE_BYTES);
+    let second = (between + parity.len()).next_multiple_of(parity::SECTOR_BYTES);
     buffer.extend_from_slice(&footer);
+    buffer.resize(between - buffer_offset, 0);
+    buffer.extend_from_slice(parity);
     buffer.resize(second - buffer_offset, 0);
     buffer.extend_from_slice(&footer);
     Location { offsets: [first as u64, second as u64], bytes: footer.len(), checksum: xxh3_64(&footer) }
@@ -82,6 +95,23 @@ pub(super) fn read_ends(
         Some((label, salt)) if salt != metadata.salt && label != own => label.foreign(&file.path, own),
         _ => Error::corrupt(&file.path, defect),
     })
+}
+
+/// For tests that need damage which only a peer can repair: the other byte of a table's `file` that they must change with the one at
+/// `offset`. That is a byte of the parity for a byte that it covers, and the reverse.
+pub fn parity_counterpart(file: &[u8], offset: usize) -> Option<usize> {
+    let sealed = files::seal_with_length(&files::unseal_end::<(Label, u64)>(file)?);
+    let first_end = file.windows(sealed.len()).position(|window| window == sealed)? + sealed.len();
+    let start = first_end.next_multiple_of(PAGE_BYTES);
+    let is_second_copy = |&at: &usize| file[..first_end].ends_with(&file[at..]);
+    let second = (start..file.len()).step_by(parity::SECTOR_BYTES).find(is_second_copy)?;
+    let mut covered = 0..first_end - (file.len() - second);
+    let place = |offset| start + parity::place_of(offset);
+    match covered.contains(&offset) {
+        _ if second == start => None,
+        true => Some(place(offset)),
+        false => covered.find(|&other| place(other) == offset),
+    }
 }
 
 /// The label of the table at `path`, if it has been written to its end.

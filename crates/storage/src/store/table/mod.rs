@@ -1,7 +1,7 @@
 //! Tables (SSTables): immutable sorted files of rows, optimized for point lookups.
 //!
 //! ```text
-//! block | block | ... | the hash index's buckets | footer | zeros to a whole page | footer
+//! block | block | ... | the hash index's buckets | footer | zeros to a whole page | parity | footer
 //! footer = where each block ends | who wrote the table, and its salt
 //! block = rows in the order of their sort prefixes, compressed if that pays | checksum
 //! ```
@@ -16,6 +16,7 @@ mod damage;
 mod file_manager;
 mod footer;
 mod hash_index;
+mod parity;
 mod scan;
 mod spares;
 
@@ -34,6 +35,7 @@ use self::damage::Health;
 pub(super) use self::damage::{Diagnosis, Hole, Patch};
 pub(super) use self::file_manager::{FileManager, TableFile, fresh_number};
 pub(super) use self::footer::label_of;
+pub use self::footer::parity_counterpart;
 use self::hash_index::{BUCKET_BYTES, Bucket};
 pub use self::scan::Direction;
 pub(super) use self::scan::OwnedRow;
@@ -177,6 +179,11 @@ impl Table {
     /// The size of its blocks and its hash index. The padded footer would make small tables look like garbage to compactions.
     pub fn bytes(&self) -> u64 {
         self.metadata.footer.start()
+    }
+
+    /// The same with its parity.
+    pub fn bytes_with_parity(&self) -> u64 {
+        self.bytes() + self.metadata.footer.parity().len() as u64
     }
 
     /// Prefetches the bucket at which a lookup of `hash` begins, and the next one. One lookup in six goes on to the

@@ -25,9 +25,7 @@ pub enum Direction {
 impl Table {
     /// The rows of one block, of which there is at least one.
     pub fn rows(&self, space: Space, block: usize) -> Result<Vec<OwnedRow>, Error> {
-        let span = self.span(block);
-        let (mut bytes, mut buffer) = (vec![0; span.len()], Buffer::new());
-        self.read_at(&mut bytes, span.start as u64)?;
+        let (bytes, mut buffer) = (self.read_block(block)?, Buffer::new());
         let mut rows = self.unpack(self.checked(block, &bytes)?, &mut buffer)?;
         let rows = std::iter::from_fn(|| encoding::take_row(&mut rows));
         Ok(rows.map(|(name, value)| (SortKey::of(space, name), value.to_vec())).collect())

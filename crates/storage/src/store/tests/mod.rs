@@ -18,6 +18,7 @@ use super::*;
 mod filters;
 mod formats;
 mod in_order;
+mod parity;
 mod ranges;
 mod repair;
 mod reuse;
@@ -331,6 +332,11 @@ fn dead_tokens_give_their_room_back() {
     eventually("the removal of dead tokens", || folder_bytes(rig.folder.path()) < 40 * 50 * 130);
     rig.check();
     assert!(rig.reader.get(&Key::token("109/0")).unwrap().is_some());
+}
+
+/// Flips a bit of a table and of its parity, so that only a peer can repair it. A second call undoes that.
+fn flip_beyond_parity(file: &mut [u8], offset: usize) {
+    parity_counterpart(file, offset).into_iter().chain([offset]).for_each(|at| file[at] ^= 1);
 }
 
 #[test]

@@ -15,7 +15,7 @@ impl Rig {
     fn damage(&self, space: Space, run_at: usize) {
         let table = self.reader.store.versions.manifest().runs(space)[run_at].tables[0].clone();
         let mut bytes = fs::read(&table.file.path).unwrap();
-        bytes[3] ^= 1;
+        flip_beyond_parity(&mut bytes, 3);
         fs::write(&table.file.path, bytes).unwrap();
         assert!(table.verify(|_| ()).is_err());
     }
@@ -265,7 +265,7 @@ fn flip(rig: &Rig, is_last: bool) {
     // The footer begins with the ends of the blocks.
     let end = &bytes[table.bytes() as usize + 4 * table.block_at(if is_last { 1.0 } else { 0.0 })..][..4];
     let at = u32::from_le_bytes(end.try_into().unwrap()) as usize - 1;
-    bytes[at] ^= 1;
+    flip_beyond_parity(&mut bytes, at);
     fs::write(&table.file.path, bytes).unwrap();
     drop(table.verify(|_| ()));
 }
@@ -358,6 +358,8 @@ fn damage_all_of(rig: &Rig, run_at: usize) {
     let mut bytes = fs::read(&table.file.path).unwrap();
     let end = &bytes[table.bytes() as usize + 4 * table.block_at(1.0)..][..4];
     let end = u32::from_le_bytes(end.try_into().unwrap()) as usize;
+    let parity = parity_counterpart(&bytes, 0).unwrap();
+    bytes[parity..][..end].fill(0xee);
     bytes[..end].fill(0xee);
     fs::write(&table.file.path, bytes).unwrap();
     assert!(table.verify(|_| ()).is_err());

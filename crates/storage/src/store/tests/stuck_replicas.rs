@@ -168,9 +168,9 @@ struct Flip(Arc<table::Table>, u64);
 impl Flip {
     fn toggle(&self) {
         let file = fs::OpenOptions::new().read(true).write(true).open(&self.0.file.path);
-        let (Ok(file), mut byte) = (file, [0]) else { return };
-        file.read_exact_at(&mut byte, self.1).unwrap();
-        file.write_all_at(&[byte[0] ^ 1], self.1).unwrap();
+        let (Ok(file), Ok(mut bytes)) = (file, fs::read(&self.0.file.path)) else { return };
+        flip_beyond_parity(&mut bytes, self.1 as usize);
+        file.write_all_at(&bytes, 0).unwrap();
     }
 }
 

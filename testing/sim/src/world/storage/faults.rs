@@ -2,13 +2,23 @@
 
 use std::path::{Path, PathBuf};
 
+use skein_env::sim::Disk;
 use skein_protocol::NodeId;
+use skein_storage::parity_counterpart;
 
 use crate::volume::{Volume, VolumeFault, data_folder};
 use crate::world::{Event, Topic, World};
 
 fn is_table(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "table")
+}
+
+/// Flips a bit of a table and of its parity, so that only a peer can repair it.
+fn flip_beyond_parity(files: &Disk, path: &Path, offset: usize) -> Option<()> {
+    let counterpart = parity_counterpart(&files.contents(path)?, offset);
+    files.flip_bit(path, offset)?;
+    counterpart.and_then(|offset| files.flip_bit(path, offset));
+    Some(())
 }
 
 /// A bit that has been flipped in a table, and what the table then held.
@@ -58,7 +68,7 @@ impl World {
         self.trace(node, Topic::Fault, || "its tables are damaged".into());
         let volume = self.volume(node);
         for path in volume.files.files_in(&data_folder().join("store")).iter().filter(|path| is_table(path)) {
-            volume.is_damaged |= volume.files.flip_bit(path, 0).is_some();
+            volume.is_damaged |= flip_beyond_parity(&volume.files, path, 0).is_some();
         }
     }
 
@@ -69,18 +79,32 @@ impl World {
         volume.is_damaged |= volume.files.flip_bit(&data_folder().join("log/segments"), 0).is_some();
     }
 
-    /// Flips a bit wherever one of the node's tables has these bytes. Returns whether any has.
+    /// Flips a bit wherever one of the node's tables has these bytes, and in the parity. Returns whether any has.
     pub fn damage_value(&mut self, node: NodeId, value: &[u8]) -> bool {
         !self.flip_value(node, value).is_empty()
     }
 
     /// The same, so that it can be undone.
     pub(crate) fn flip_value(&mut self, node: NodeId, value: &[u8]) -> Vec<Flip> {
+        self.flip_value_with(node, value, flip_beyond_parity)
+    }
+
+    /// Like [`damage_value`](Self::damage_value), but leaves the parity sound.
+    pub fn flip_one_bit_of_value(&mut self, node: NodeId, value: &[u8]) -> bool {
+        !self.flip_value_with(node, value, Disk::flip_bit).is_empty()
+    }
+
+    fn flip_value_with(
+        &mut self,
+        node: NodeId,
+        value: &[u8],
+        flip: fn(&Disk, &Path, usize) -> Option<()>,
+    ) -> Vec<Flip> {
         let (volume, mut flips) = (self.volume(node), Vec::new());
         for path in volume.files.files_in(&data_folder().join("store")).iter().filter(|path| is_table(path)) {
             let contents = volume.files.contents(path).unwrap_or_default();
             let offset = contents.windows(value.len()).position(|window| window == value);
-            if let Some(offset) = offset.filter(|&offset| volume.files.flip_bit(path, offset).is_some()) {
+            if let Some(offset) = offset.filter(|&offset| flip(&volume.files, path, offset).is_some()) {
                 flips.push(Flip { node, contents: volume.files.contents(path), path: path.clone(), offset });
             }
         }
@@ -112,7 +136,7 @@ impl World {
             if !offsets.is_empty() && self.rng.percent(percent) {
                 let offset = self.rng.pick(&offsets);
                 self.trace(node, Topic::Fault, || format!("{} is damaged at {offset}", path.display()));
-                self.volume(node).is_damaged |= files.flip_bit(&path, offset).is_some();
+                self.volume(node).is_damaged |= flip_beyond_parity(&files, &path, offset).is_some();
                 flips.push(Flip { node, contents: files.contents(&path), path, offset });
             }
         }
@@ -123,7 +147,7 @@ impl World {
     pub(crate) fn undo_flip(&mut self, Flip { node, path, offset, contents }: Flip) {
         let files = &self.volume(node).files;
         if files.contents(&path) == contents {
-            files.flip_bit(&path, offset);
+            flip_beyond_parity(files, &path, offset);
         }
     }
 
@@ -132,7 +156,7 @@ impl World {
         self.inspect_storage(node, |reader, _| reader.damage().is_empty()) == Some(true)
     }
 
-    /// Flips a bit in one of the node's files, or makes a sector unreadable. Most often it is the newest table.
+    /// Flips a bit in one of the node's files, or makes a sector unreadable. Most often it is the newest table, and its parity too.
     pub(crate) fn damage(&mut self, node: NodeId) {
         let part = if self.rng.percent(10) { "log" } else { "store" };
         let mut paths = self.volume(node).files.files_in(&data_folder().join(part));
@@ -143,7 +167,9 @@ impl World {
         let age = self.rng.pick(&[0, 2, last]).min(last);
         let path = &paths[last - self.rng.index(age + 1)];
         self.trace(node, Topic::Fault, || format!("{} is damaged", path.display()));
+        let needs_peer = self.rng.percent(85);
+        let also = |file: &[u8], at| parity_counterpart(file, at).filter(|_| needs_peer);
         let volume = self.volume(node);
-        volume.is_damaged |= volume.files.rot(path).is_some();
+        volume.is_damaged |= volume.files.rot(path, also).is_some();
     }
 }
