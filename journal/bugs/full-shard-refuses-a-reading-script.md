@@ -9,7 +9,7 @@ if the script was quick or read a `TTL` or `PTTL`. That is fixed.
 
 It still refuses a script that reads a `TTL` or `PTTL` in two cases:
 
-- Its block has a `WATCH` or a `REQUIRE`.
+- Its block has a `WATCH` or a `REQUIRE`, and its replies have over about 8 KiB. [Smaller ones](full-shard-refuses-removals.md) may wait in the log.
 - The request reads more than one answer holds (8 MiB), or its block has thousands of commands. This case is known from the code.
 
 The refusal is definite, and no answer is wrong. `PEXPIRETIME` is not affected.
@@ -31,10 +31,10 @@ A node cannot check a `WATCH` from records, and it cannot fetch more than one an
 
 ## Test
 
-`a_full_shard_answers_a_block_of_reads_with_a_script`, in `testing/sim/tests/sim/full_disks.rs`, and `nothing_that_a_full_shard_accepts_uses_up_its_reserve` on real disks.
+`a_full_shard_answers_a_block_of_reads_with_a_script`, in `testing/sim/tests/sim/full_disks/mod.rs`, and `nothing_that_a_full_shard_accepts_uses_up_its_reserve` on real disks.
 `a_full_shard_gives_a_block_of_reads_the_same_replies_as_any_other`, in `crates/commands/tests/session/guesses.rs`, compares 112 blocks, some of which fail.
 
-`a_full_shard_refuses_a_script_that_must_wait_in_the_log_for_its_time`, in the first file, shows the limit.
+`a_full_shard_answers_a_script_that_must_wait_in_the_log_for_its_time`, in the first file, has a guarded block.
 
 ## Cost
 

@@ -16,20 +16,32 @@ because its predecessor may have voted. So it casts every such vote, and shard 0
 
 ## Fix
 
-Partial. The small shard delivers large replies only [as the earlier ones are forgotten](checkpoints-of-replies-use-up-the-reserve.md). That suffices while their delegates and their other shards are up:
+Partial. Three rules keep such transactions from being inherited, or from committing. Each abandons only what could be abandoned before, so atomicity does not depend on them.
+
+- A shard with small disks votes after those with large ones, and abandons the attempt if their votes are larger than announced. That ends the case above.
+- A part that needs a date gives no vote to look at. So a new leader abandons one that it has inherited without its date, if another destination has small disks.
+- A shard with small disks runs each part before it proposes it. The large ones that have had no vote must fit in its margin together, so its own new leader inherits no more.
+
+Telling all shards of a small disk in advance would have been simpler, but shards that share no transaction must exchange no message.
+
+For what still gets through, the small shard delivers large replies only [as the earlier ones are forgotten](checkpoints-of-replies-use-up-the-reserve.md). That suffices while their delegates and their other shards are up:
 on real processes, with the case above, it then had room left and went on deleting.
 
-**What is left.** If the delegate or another shard is down, nothing is forgotten. The shard delivers one large reply a second, until its checkpoint no longer fits. With the delegate paused from the moment of the kill,
-it refused `DEL` in four runs of four, also once the delegate was back. It healed when space was added. Inherited large writes are not held back either. Disks of at least 1 GiB have a margin of 64 MiB, and nothing is paced there.
+**What is left.** The small shard votes without waiting if the other has small disks too, or goes last for a hot key. It then gets as much as that one's margin holds, or all that it has inherited. Values may also grow between a proposal and its vote.
+If the delegate or another shard is down, nothing is forgotten. The shard delivers one large reply a second, until its checkpoint no longer fits. With the delegate paused from the moment of the kill,
+it refused `DEL` in four runs of four, also once the delegate was back. It healed when space was added. Disks of at least 1 GiB have a margin of 64 MiB, and nothing is paced there.
 
 That was left. The transactions have committed, so the shard can only store them or put them off, and the latter [stalled other shards](#review). Storing less changes two stored formats, and does not help with writes.
 
 ## Test
 
-`the_replies_of_inherited_transactions_count_against_a_small_margin` and `what_a_full_shard_has_inherited_keeps_no_key_locked` in `testing/sim/tests/sim/full_disks.rs`.
+`the_replies_of_inherited_transactions_count_against_a_small_margin` and `what_a_full_shard_has_inherited_keeps_no_key_locked` in `testing/sim/tests/sim/full_disks/inherited.rs`, and
+`a_small_disk_gets_none_of_the_large_replies_that_a_large_one_has_inherited` and `a_small_disk_inherits_no_more_than_its_margin_holds` for the three rules. The older tests now begin with one margin sixteen times as large, or nothing large would be inherited.
 `inherited_replies_fit_in_a_small_margin_while_their_delegate_is_away` is expected to fail.
 
 ## Cost
+
+With disks under 1 GiB a leader runs each writing part once more, and a transaction that outputs values and also has a shard with large disks waits for that one to vote. Six clients made 3,400 of those in 4 s on 1 ms links, against 5,600, but that compares a debug build with a release on a busy machine.
 
 While their delegate is down, each inherited large reply holds up the shard's other expensive requests, and the inherited ones behind it, for up to a second.
 

@@ -81,6 +81,16 @@ impl Part {
             && sizes.sum::<usize>() <= MAX_PART_WHEN_FULL_BYTES
     }
 
+    /// Whether it only reads, removes, or changes deadlines. It may have a token.
+    pub fn adds_no_data(&self) -> bool {
+        self.steps.iter().all(|step| match &step.op {
+            Op::Token(_) => true,
+            Op::Expiry(op) => !matches!(**op, ExpiryOp::Set { .. }),
+            Op::Collection(op) => !op.writes() || op.only_removes(),
+            op => !op.writes() || op.moves_no_value(),
+        })
+    }
+
     /// How closely it can show that the shard's time has reached some value, if at all. Finding a key alive shows only that
     /// the time has not, and a key is found gone only after a part that has shown it.
     pub fn shows_time(&self) -> Option<Precision> {

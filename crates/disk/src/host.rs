@@ -34,6 +34,8 @@ pub trait Host: Send + Sync {
     fn status(&self) -> Option<Status>;
     /// Whether the replica led its shard at that time.
     fn leads(&self) -> bool;
+    /// The active level.
+    fn level(&self) -> skein_data::Level;
 
     /// Queues `event` for the event loop, which [delivers](Event::deliver) it to the replica.
     fn post(&self, event: Event);
@@ -108,6 +110,8 @@ pub enum Event {
     DeliveriesWanted,
     /// The disk has become full, or has room again.
     DiskFull(bool),
+    /// Most of a full disk's reserve is left, or no longer.
+    Slack(bool),
     /// The disk is small, and so the margin of its reserve has only this many bytes.
     SmallMargin(u64),
     /// A read for a request takes long, or has ended.
@@ -138,6 +142,7 @@ impl Event {
             Self::CheckpointWanted => replica.request_checkpoint(),
             Self::DeliveriesWanted => replica.request_deliveries(),
             Self::DiskFull(is_full) => replica.set_disk_full(is_full),
+            Self::Slack(has_slack) => replica.set_slack(has_slack),
             Self::SmallMargin(bytes) => replica.set_small_margin(bytes),
             Self::ReadsStuck(are_stuck) => replica.set_reads_stuck(are_stuck),
             Self::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),

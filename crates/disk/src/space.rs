@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use skein_data::Level;
 use skein_env::thread::park_timeout;
 use skein_env::time::{Duration, Instant};
 use skein_storage::{Reader, Reserve};
@@ -34,10 +35,13 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
         &node.state().space;
     let (mut full_at, mut checkpoint_at) = (None, Instant::now());
     let (mut unsaved_bytes, mut written_at) = (0, Instant::now());
-    let mut were_stuck = false;
+    let (mut were_stuck, mut had_slack) = (false, false);
     let mut active_at = Instant::now();
     if let Some(bytes) = reserve.small_margin_bytes() {
         node.post(Event::SmallMargin(bytes));
+    }
+    if let Some(changes) = node.state().changes.get() {
+        changes.set_least_room(reserve.least_change_log_bytes());
     }
     loop {
         let are_stuck = node.state().reads.are_stuck();
@@ -46,10 +50,15 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
         }
         let has_failed = write_failed.swap(false, Relaxed) | store.take_write_failure();
         let data_bytes = store.disk_bytes() + store.unsaved_bytes();
+        let reclaim_bytes = store.reclaim_bytes();
         // A disk that cannot even be asked will soon fail a save, which says why.
-        let full = reserve.review(data_bytes, store.reclaim_bytes(), has_failed).unwrap_or(false);
+        let full = reserve.review(data_bytes, reclaim_bytes, has_failed).unwrap_or(false);
         if is_full.swap(full, Relaxed) != full {
             node.post(Event::DiskFull(full));
+        }
+        let has_slack = reserve.has_slack(reclaim_bytes) && node.level() >= Level::THIRD;
+        if std::mem::replace(&mut had_slack, has_slack) != has_slack {
+            node.post(Event::Slack(has_slack));
         }
         full_at = (full || is_shard_full.load(Relaxed))
             .then(Instant::now)

@@ -86,9 +86,21 @@ impl Reserve {
         least_bytes.max(if self.is_full { 0 } else { self.free_bytes / 32 })
     }
 
-    /// How large the [change log](crate::ChangeLog) may be. It has shrunk to nothing before the disk is full.
+    /// The room that the [change log](crate::ChangeLog) has even on a full disk, for no backup can do without one. It is part of
+    /// the reserve.
+    pub fn least_change_log_bytes(&self) -> u64 {
+        self.margin_bytes / 8
+    }
+
+    /// How much the disk can spare for the change log. That has shrunk to nothing before the disk is full.
     pub fn change_log_bytes(&self) -> u64 {
         if self.is_full { 0 } else { self.free_bytes.saturating_sub(3 * self.margin_bytes) / 4 }
+    }
+
+    /// Whether the disk is full, and still has its margin besides the `reclaim_bytes` that deleting needs.
+    pub fn has_slack(&self, reclaim_bytes: u64) -> bool {
+        let is_refused = self.refused_at.is_some_and(|at| at.elapsed() < RETRY_AFTER);
+        self.is_full && !is_refused && self.free_bytes >= reclaim_bytes + self.margin_bytes
     }
 
     /// Takes, resizes or gives up the reserve, and returns whether the disk is full. `data_bytes` is the size of the store,
@@ -96,7 +108,7 @@ impl Reserve {
     /// last call.
     pub fn review(&mut self, data_bytes: u64, reclaim_bytes: u64, write_failed: bool) -> Result<bool, Error> {
         let (path, margin_bytes) = (self.folder.join(FILE), self.margin_bytes);
-        let wanted_bytes = margin_bytes + reclaim_bytes;
+        let wanted_bytes = margin_bytes + self.least_change_log_bytes() + reclaim_bytes;
         // Rounded, so that the file need not grow at every call.
         let most_bytes = EMPTY_BYTES + BYTES_PER_DATA_BYTE * data_bytes.next_power_of_two();
         let held_bytes = fs::metadata(&path).map_or(0, |file| file.used_bytes());

@@ -162,11 +162,10 @@ fn nothing_that_a_full_shard_accepts_uses_up_its_reserve() {
         let script = "EVAL_RO return(redis.call('TTL',KEYS[1])>0) 1 hold";
         let reply = shard.ask_once(id, &["MULTI", script, "GET hold", "EXEC"]);
         assert_eq!(reply, Reply::Array(vec![Reply::Integer(1), text("ann")]));
-        for command in ["EXPIRE key:0 100000", "HDEL hash a", "GETDEL key:0", &format!("OUTCOME {new_token}")]
-        {
+        for command in ["EXPIRE key:0 100000", "GETDEL key:0"] {
             assert!(is_full(&shard.ask_once(id, &[command])), "{command}");
         }
-        for command in ["GET key:0", "DEL key:0"] {
+        for command in ["GET key:0", "SET new a"] {
             let block = ["MULTI", &format!("ONCE {new_token}"), command, "EXEC"];
             assert!(is_full(&shard.ask_once(id, &block)), "{command}");
         }
@@ -175,6 +174,19 @@ fn nothing_that_a_full_shard_accepts_uses_up_its_reserve() {
             shard.ask_once(id, &[&format!("OUTCOME {known_token}")]),
             Reply::Status("COMMITTED".into())
         );
+    }
+    // Tokens are saved until the slack is gone.
+    let (mut tokens, mut refusals) = (0.., 0);
+    while refusals < 25 {
+        let number = tokens.next().unwrap();
+        assert!(number < 10_000, "the slack never ends");
+        let is_refused =
+            is_full(&shard.ask_once("s0a", &[format!("OUTCOME {}", dated(&value(number)[..3_900]))]));
+        refusals = if is_refused { refusals + 1 } else { 0 };
+        std::thread::sleep(std::time::Duration::from_millis(100) * is_refused.into());
+    }
+    for id in shard.cluster.ids() {
+        assert!(is_full(&shard.ask_once(id, &["SET new a"])));
     }
     // More than a whole disk of deletes, which free nothing. Each pipeline of them can take seconds.
     let deletes = (0..1_000).map(|number| format!("DEL {}", &value(number)[..4_000]));
@@ -427,4 +439,34 @@ fn changes_that_nobody_reads_do_not_fill_the_disks() {
     (0..(128 << 20) / VALUE_BYTES).for_each(|_| assert_eq!(shard.ask_once("s0a", &write), ok()));
     let mut resumed = skein(shard.cluster.local.dir(), &format!("feed --from {cursor}"));
     fails_saying(&mut resumed, "no longer has all changes");
+}
+
+#[test]
+fn a_full_shard_is_backed_up_and_exported() {
+    let Some(shard) = Shard::start(3, 96) else { return };
+    let (dir, place) = (shard.cluster.local.dir(), shard.cluster.scratch.path().join("backups"));
+    let end = shard.write_until_full(0);
+    succeeds(skein(dir, "backup").arg("--to").arg(&place));
+    assert_eq!(shard.cluster.ask("s0a", &["DEL key:0"]), Reply::Integer(1));
+    succeeds(skein(dir, "backup").arg("--to").arg(&place));
+    assert_eq!(succeeds(&mut skein(dir, "export")).matches("\"key:").count(), end - 1);
+}
+
+#[test]
+fn a_full_shard_takes_small_removals_deadlines_and_tokens() {
+    let Some(shard) = Shard::start(3, 96) else { return };
+    for number in 0..50 {
+        let words = Vec::from_iter((0..100).map(|at| format!("{:0>100}", 100 * number + at))).join(" ");
+        shard.cluster.ask("s0a", &[format!("RPUSH list {words}"), format!("HSET hash {words}")]);
+    }
+    shard.write_until_full(0);
+    let word = |number: usize| format!("{number:0>100}");
+    for (at, id) in shard.cluster.ids().into_iter().enumerate() {
+        let ask = |commands: &[&str]| shard.cluster.ask(id, commands);
+        assert_eq!(ask(&["LPOP list"]), text(word(2 * at)));
+        assert_eq!(ask(&["BLPOP list 5"]), Reply::Array(vec![text("list"), text(word(2 * at + 1))]));
+        assert_eq!(ask(&[&format!("HDEL hash {}", word(2 * at))]), Reply::Integer(1));
+        assert_eq!(ask(&["EXPIRE hash 100000"]), Reply::Integer(1));
+        assert_eq!(ask(&[&format!("OUTCOME {}", dated(id))]), Reply::Status("ABORTED".into()));
+    }
 }

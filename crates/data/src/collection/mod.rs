@@ -58,6 +58,17 @@ pub enum CollectionOp {
 }
 
 impl CollectionOp {
+    pub(crate) fn only_removes(&self) -> bool {
+        matches!(
+            self,
+            Self::Hash(HashOp::Delete(_))
+                | Self::List(ListOp::Pop(..) | ListOp::Remove(_) | ListOp::Trim(..))
+                | Self::Set(SetOp::Remove(_) | SetOp::Pop(_))
+                | Self::SortedSet(SortedSetOp::Remove(_) | SortedSetOp::RemoveSpan(_) | SortedSetOp::Pop(..))
+                | Self::Stream(StreamOp::Trim(_) | StreamOp::Delete(_))
+        )
+    }
+
     pub(crate) fn writes(&self) -> bool {
         match self {
             Self::Hash(op) => op.writes(),

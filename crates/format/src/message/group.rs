@@ -283,6 +283,8 @@ pub enum Health {
     StandBy(Vec<(skein_data::ShardId, Ballot)>),
     /// About a seal that outlasts a reboot.
     Custody(Custody),
+    /// The sender's disk is full, but most of its reserve is left. From level 3 on.
+    HasSlack,
 }
 
 /// How a replica leaves its seal with a peer and gets it back, in the order of the steps. See `group/deposits.rs`.

@@ -132,7 +132,7 @@ impl Message {
             Self::Routing(_) | Self::Health(Health::StandBy(_)) | Self::Notice(Notice::NoMajority) => {
                 "directory"
             }
-            Self::Health(Health::DiskFull | Health::SmallMargin(_))
+            Self::Health(Health::DiskFull | Health::SmallMargin(_) | Health::HasSlack)
             | Self::Notice(Notice::ShardFull | Notice::ExceedsMargin(_) | Notice::LargeReply(..)) => "full",
             Self::Ping(_) | Self::Pong { .. } => "ping",
         }

@@ -25,7 +25,7 @@ impl Env<'_> {
     pub(super) fn proposal(&self, id: TxnId, open: &Open) -> Evidence {
         let skein_multicast::Proposal { ballot, index, timestamp } = open.progress.proposal();
         let destinations = open.proposed.destinations.clone();
-        let has_small_disk = self.group.full_disks.small_margin_bytes(self.cx).is_some();
+        let has_small_disk = self.group.is_short_of_room(self.cx);
         Evidence::Proposal(Proposal {
             id,
             destinations,

@@ -3,7 +3,8 @@
 //! A replica whose disk is full goes on saving into a reserve, which must last until data has been deleted. So unless
 //! a majority is up and has room, the leader rejects every part that is not on a short
 //! [allow-list](skein_data::Part::is_allowed_when_full). It tells the delegate why, and the delegate then refuses
-//! such requests by itself for a while. Allowed parts take space only in the log. The leader keeps the log short by
+//! such requests by itself for a while. Some other parts may use the reserve's slack; see `delivery/flow/slack.rs`.
+//! Allowed parts take space only in the log. The leader keeps the log short by
 //! checkpointing early, and by making new parts wait until the store has caught up.
 //!
 //! One full disk among three stops nothing. That replica acks until its reserve is used up, and is then left behind.
@@ -24,6 +25,9 @@ const PAGE_BYTES: u64 = 4 << 10;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct FullDisks {
     pub own: bool,
+    pub has_own_slack: bool,
+    /// Until when each replica's reserve counts as having slack.
+    slack_until_us: [u64; MAX_REPLICAS],
     tell_us: u64,
     /// Until when each replica's disk counts as full.
     until_us: [u64; MAX_REPLICAS],
@@ -63,7 +67,10 @@ impl FullDisks {
         if cx.now_us >= self.wake_us() {
             self.tell_us = cx.now_us + cx.timing.quorum_us / REPEATS;
             let full = self.own.then_some(Health::DiskFull);
-            for message in full.into_iter().chain(self.own_small_margin_bytes.map(Health::SmallMargin)) {
+            let slack = (self.own && self.has_own_slack).then_some(Health::HasSlack);
+            for message in
+                full.into_iter().chain(slack).chain(self.own_small_margin_bytes.map(Health::SmallMargin))
+            {
                 cx.replicas_of(cx.me.shard).for_each(|replica| cx.send(replica, message.clone()));
             }
         }
@@ -71,6 +78,16 @@ impl FullDisks {
 
     pub fn on_disk_full(&mut self, from: NodeId, cx: &mut Context) {
         self.until_us[usize::from(from.replica)] = cx.now_us + cx.timing.quorum_us;
+    }
+
+    pub fn on_slack(&mut self, from: NodeId, cx: &Context) {
+        self.slack_until_us[usize::from(from.replica)] = cx.now_us + cx.timing.quorum_us;
+    }
+
+    /// Whether every full disk has most of its reserve left.
+    pub fn have_slack(&self, cx: &Context) -> bool {
+        let mut replicas = self.until_us.into_iter().zip(self.slack_until_us);
+        replicas.all(|(full_us, slack_us)| cx.now_us >= full_us || cx.now_us < slack_us)
     }
 
     pub fn is_shard_full(&self, cx: &Context) -> bool {
@@ -100,6 +117,11 @@ impl Group {
         self.start().is_some()
             && self.must_stop_growth(cx)
             && disk_bytes(&self.log, last, index) > LOG_BYTES / 2
+    }
+
+    /// Whether the shard that this replica leads may lack the room for one large transaction.
+    pub fn is_short_of_room(&self, cx: &Context) -> bool {
+        self.full_disks.small_margin_bytes(cx).is_some() || self.must_stop_growth(cx)
     }
 
     /// Whether the shard that this replica leads must take no more data.

@@ -62,6 +62,7 @@ struct State {
     /// The last stretch that this process was given, even if it could not write it.
     reached: Option<Stretch>,
     room_bytes: u64,
+    least_room_bytes: u64,
     keep_ms: u64,
 }
 
@@ -230,9 +231,15 @@ impl ChangeLog {
         }
     }
 
-    /// Deletes the files that are older than `keep_ms` in the shard's time, and as many more as it takes to fit in `room_bytes`.
-    pub fn trim(&self, keep_ms: u64, room_bytes: u64) {
+    /// Lets it keep this much of its own shard's changes, however little the disk can spare.
+    pub fn set_least_room(&self, bytes: u64) {
+        self.state.lock().least_room_bytes = bytes;
+    }
+
+    /// Deletes the files that are older than `keep_ms` in the shard's time, and as many more as it takes to fit in `spare_bytes`.
+    pub fn trim(&self, keep_ms: u64, spare_bytes: u64) {
         let mut state = self.state.lock();
+        let room_bytes = spare_bytes.max(state.least_room_bytes);
         (state.keep_ms, state.room_bytes) = (keep_ms, room_bytes);
         let (oldest_ms, mut bytes) =
             (state.reached.map_or(0, |last| last.now_ms.saturating_sub(keep_ms)), state.bytes());
@@ -250,7 +257,7 @@ impl ChangeLog {
         let obsolete = std::mem::take(&mut state.obsolete);
         drop(state);
         obsolete.into_iter().for_each(|number| files::remove(&self.path(number)));
-        self.trim_inherited(if room_bytes == 0 { 0 } else { keep_ms });
+        self.trim_inherited(if spare_bytes == 0 { 0 } else { keep_ms });
     }
 
     /// The last stretch that this process has applied, while the shard records.

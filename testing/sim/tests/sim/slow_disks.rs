@@ -502,3 +502,24 @@ fn cross_shard_writers_of_one_key_are_served_on_slow_disks() -> TestResult {
     }
     Ok(())
 }
+
+/// An open bug: `journal/bugs/five-replicas-elect-slowly-beside-a-hung-disk.md`.
+#[test]
+#[should_panic(expected = "nothing commits in 20 s")]
+fn five_replicas_soon_serve_with_a_hung_disk_a_slow_one_a_dead_one_and_a_broken_link() {
+    let commits = || -> TestResult<bool> {
+        let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+        stall(&mut cluster, &["s0a"], FOR_EVER_US)?;
+        cluster.world.slow_down(node("s0c")?, 2_857_000);
+        cluster.world.crash(node("s0e")?, 0);
+        cluster.world.cut(node("s0b")?, node("s0d")?, FOR_EVER_US);
+        cluster.world.cut(node("s0d")?, node("s0b")?, FOR_EVER_US);
+        let mut tickets = Vec::new();
+        for second in 0..20 {
+            tickets.push(cluster.ask("s0c", &format!("set k{second}x0 a"))?);
+            cluster.run(SECOND_US)?;
+        }
+        Ok(tickets.into_iter().any(|ticket| has_committed(&cluster, ticket)))
+    };
+    assert!(commits().unwrap(), "nothing commits in 20 s");
+}

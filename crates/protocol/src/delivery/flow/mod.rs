@@ -1,5 +1,5 @@
 //! Flow control at a leader. It keeps count of the work done, and advises the scheduler to delay or refuse more. Nothing in this
-//! folder logs, sends, runs or ends anything, so it cannot change a verdict or the order of transactions.
+//! folder logs, sends, writes or ends anything, so it cannot change a verdict or the order of transactions.
 //!
 //! This file advises on whether an arriving part is proposed at all. [`throttle`] keeps expensive requests from delaying
 //! cheap ones, [`shedding`] keeps the wait at each key short, [`small_disks`] keeps large writes from using up a reserve, and
@@ -8,6 +8,7 @@
 mod costs;
 mod lifetimes;
 mod shedding;
+mod slack;
 mod small_disks;
 mod throttle;
 
@@ -56,7 +57,7 @@ impl Scheduler {
         store: &impl View,
         env: &Env,
     ) -> Result<Admission, Objection> {
-        if env.group.must_stop_growth(env.cx) && !part.is_allowed_when_full() {
+        if env.group.must_stop_growth(env.cx) && !part.is_allowed_when_full() && !slack::may_fit(part, env) {
             return Err(Objection::no_room(Notice::ShardFull));
         }
         // Most large parts are values, which go into the log and into the store.
@@ -76,6 +77,9 @@ impl Scheduler {
         }
         let (allowance, handling_bytes) = (self.allowance(env), part.handling_bytes());
         if handling_bytes > allowance || env.group.must_pause_log(env.cx) {
+            return Ok(Admission::Later);
+        }
+        if !self.set_room_aside(id, part, store, env)? {
             return Ok(Admission::Later);
         }
         self.throttle.charge(handling_bytes, env.cx);

@@ -12,13 +12,18 @@
 //! Verdicts stay in every checkpoint until their transaction is forgotten, which may take long. So the leader also counts the
 //! large ones that the shard **keeps**, and lets more follow only as those go.
 //!
+//! A new leader cannot abandon what it has inherited. So a part is also run once before it is proposed, and those without a vote
+//! must fit in the margin together. And a shard with small disks votes after those with large ones, since their new leaders cast
+//! votes unannounced. It can then still abandon the attempt.
+//!
 //! No delivery waits for room. It would keep its locks, and through the transactions behind it those of other shards.
 
-use skein_data::{Applied, Verdict};
+use skein_data::{Applied, Timestamp, Verdict, View, run_within};
 
+use super::slack::Ration;
 use super::{Objection, PartCosts, Throttle};
 use crate::delivery::{Env, Open, Scheduler};
-use crate::{Decision, Mark, Notice, TxnId};
+use crate::{Decision, Mark, Notice, PreparedPart, TxnId};
 
 /// The pause after a whole margin has been used. A node looks at its disk more often than that.
 const MARGIN_REST_US: u64 = 150_000;
@@ -31,6 +36,9 @@ const KEPT_SHARE: u64 = 4;
 #[derive(Clone, Debug, Default)]
 pub(in crate::delivery) struct Room {
     recent: Vec<Kept>,
+    /// What the large parts are expected to take that may have had no vote yet.
+    set_aside: Vec<(TxnId, u64)>,
+    ration: Ration,
 }
 
 /// A large decision that this leader has logged lately, and that is not forgotten yet.
@@ -49,6 +57,55 @@ impl Room {
 }
 
 impl Scheduler {
+    /// Objects to a new part if its shard could not bear to inherit it. Returns false if finding that out must wait at the throttle.
+    pub(super) fn set_room_aside(
+        &mut self,
+        id: TxnId,
+        part: &PreparedPart,
+        store: &impl View,
+        env: &Env,
+    ) -> Result<bool, Objection> {
+        let logs_little = || part.is_allowed_when_full() || part.control().is_some();
+        if !env.group.is_short_of_room(env.cx) || logs_little() {
+            return Ok(true);
+        }
+        let (limits, window) = (&env.cx.settings.limits, self.timekeeper.window(env.cx));
+        let timestamp = Timestamp { counter: self.leader.clock() + 1, shard: env.cx.me.shard };
+        let run = {
+            let store = self.overlay.shortcut(part, store);
+            run_within(
+                limits.budget(self.allowance(env)),
+                part,
+                window,
+                timestamp,
+                &self.overlay.over(&store),
+            )
+        };
+        let Some(run) = run else {
+            self.throttle.charge_attempt(env.cx);
+            return Ok(false);
+        };
+        self.throttle.charge(run.cost.total_bytes(), env.cx);
+        let bytes = part.disk_bytes(&run);
+        // A script that is run again may take far less than its stale run.
+        if let Some(notice) = part.lacks_room(id, bytes, env).filter(|_| part.program().is_none()) {
+            return Err(Objection::no_room(notice));
+        }
+        if env.group.must_stop_growth(env.cx) {
+            self.room.ration.take(part, bytes, env)?;
+        } else if bytes > limits.cheap_bytes {
+            let set_aside = &mut self.room.set_aside;
+            set_aside.retain(|(id, _)| self.open.get(id).is_some_and(Open::may_be_abandoned));
+            let taken_bytes: u64 = set_aside.iter().map(|(_, bytes)| bytes).sum();
+            if taken_bytes > 0 && Some(taken_bytes + bytes) > env.group.full_disks.small_margin_bytes(env.cx)
+            {
+                return Err(Mark::AbandonedDiskFull.into());
+            }
+            set_aside.push((id, bytes));
+        }
+        Ok(true)
+    }
+
     /// Objects to a vote on this run if there is no room for it, or if a small disk, here or on another shard, is not ready for the verdicts.
     pub(in crate::delivery) fn objection_to_vote(
         &self,
@@ -62,6 +119,16 @@ impl Scheduler {
         open.lacks_room(id, open.part.disk_bytes(run), env)
             .or_else(unannounced)
             .or_else(|| self.awaits_too_many_replies(id, env).then(|| Mark::AbandonedDiskFull.into()))
+            .or_else(|| open.has_unannounced_votes(id, env).then(|| Mark::AbandonedDiskFull.into()))
+    }
+
+    /// Whether an inherited transaction that may still be abandoned, since it lacks its date, should be. A shard with small disks
+    /// votes as soon as it hears of the lock, and so never sees the verdict in time.
+    pub(in crate::delivery) fn objects_to_date(&self, id: TxnId, env: &Env) -> bool {
+        let open = &self.open[&id];
+        open.progress.is_inherited()
+            && open.part.output_quota_bytes > Some(0)
+            && open.others().any(|shard| env.directory.has_small_disk(shard, env.cx))
     }
 
     /// Whether the margin cannot hold the other shards' verdicts on this transaction, and on those with a vote out. A rest would
@@ -81,6 +148,7 @@ impl Scheduler {
     /// Notes a decision that is being logged.
     pub(in crate::delivery) fn note_kept(&mut self, id: TxnId, decision: &Decision, env: &Env) {
         let bytes = decision.size_bytes();
+        self.room.ration.note_logged(bytes);
         if bytes > env.cx.settings.limits.cheap_bytes
             && env.group.full_disks.small_margin_bytes(env.cx).is_some()
         {
@@ -112,6 +180,19 @@ impl Scheduler {
 }
 
 impl Open {
+    /// Whether it should see the other shards' votes before it casts its own.
+    pub(in crate::delivery) fn fears_large_votes(&self, env: &Env) -> bool {
+        self.part.output_quota_bytes > Some(0)
+            && env.group.is_short_of_room(env.cx)
+            && self.others().any(|shard| !env.directory.has_small_disk(shard, env.cx))
+    }
+
+    /// Whether the other shards have cast larger votes than this one is ready for.
+    fn has_unannounced_votes(&self, id: TxnId, env: &Env) -> bool {
+        let expected_bytes = u64::from(self.part.announced.others_bytes) + env.cx.settings.limits.cheap_bytes;
+        env.group.is_short_of_room(env.cx) && env.learner.others_votes_bytes(id) > expected_bytes
+    }
+
     /// Objects if there is no room for the `bytes` that it would take, and it may still be abandoned.
     pub(in crate::delivery) fn lacks_room(&self, id: TxnId, bytes: u64, env: &Env) -> Option<Objection> {
         self.part.lacks_room(id, bytes, env).filter(|_| self.may_be_abandoned()).map(Objection::no_room)

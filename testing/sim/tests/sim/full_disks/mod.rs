@@ -1,5 +1,7 @@
 //! A shard without room on a majority of its disks deletes and reads, and refuses the rest.
 
+mod inherited;
+
 use skein_data::{Answer, Key, Op, Output, Space, Token, TokenUse, Walk};
 use skein_protocol::Refusal;
 use skein_sim::world::Device;
@@ -39,7 +41,7 @@ fn a_shard_grows_only_while_a_majority_has_room() -> TestResult {
             ("s1a", "set x1 a, add n0 1", true),
             ("s1a", "set x1 a, delete x0", false),
             ("s0a", "get x0", false),
-            ("s0a", "get x0, get x1", true),
+            ("s0a", "get x0, get x1", false),
             ("s1a", "get x1, delete x0", true),
             ("s0a", "flush", false),
         ] {
@@ -74,7 +76,7 @@ fn a_full_shard_reads_and_deletes_keys_with_lifetimes() -> TestResult {
             ("get x0, pttl y0, get due0", true),
             ("pttl x0, ttl x1", true),
             ("pttl x0, watch x1", true),
-            ("get x0, get x1", false),
+            ("get x0, get x1", true),
             ("delete y0, delete y1, pttl x0, ttl x1", true),
             ("delete z0", true),
         ] {
@@ -141,9 +143,30 @@ fn a_full_shard_answers_a_block_of_reads_with_a_script() -> TestResult {
 }
 
 #[test]
-fn a_full_shard_refuses_a_script_that_must_wait_in_the_log_for_its_time() -> TestResult {
-    let reply = block_with_script("s0b", "require y0 = b, get x0", PTTL)?;
-    ensure(reply == Err(Refusal::DiskFull(0)), reply)
+fn a_full_shard_answers_a_script_that_must_wait_in_the_log_for_its_time() -> TestResult {
+    ["s0a", "s0b", "s1a"].into_iter().try_for_each(|delegate| {
+        let reply = block_with_script(delegate, "require y0 = b, get x0", PTTL)?;
+        ensure(matches!(reply, Ok(Answer::Committed(_))), reply)
+    })
+}
+
+#[test]
+fn a_full_shard_reads_for_other_shards_unless_it_would_log_large_values() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.ask("s0a", &format!("set x0 {0}, set x1 {0}", "v".repeat(25_000)))?;
+    cluster.run(300 * DELAY_US)?;
+    fill_all(&mut cluster)?;
+    let before_bytes = log_bytes(&cluster)?;
+    for (steps, logs_much) in [
+        ("get x0, get x1", false),
+        ("get x0, set n1 a", true),
+        ("get n0, get x1, set n1 a", true),
+        ("get n0, set n1 a", false),
+        ("get x0, get x1", false),
+    ] {
+        ensure(is_refused(&mut cluster, "s1a", steps)? == logs_much, steps)?;
+    }
+    ensure(log_bytes(&cluster)? < before_bytes + 25_000, "a value in the log")
 }
 
 #[test]
@@ -273,6 +296,18 @@ fn the_replies_of_writes_count_against_a_small_margin() -> TestResult {
     cluster.run(100 * DELAY_US)?;
     let committed = tickets.into_iter().filter(|&ticket| cluster.committed_after_us(ticket).is_ok()).count();
     ensure(committed == 1, committed)
+}
+
+#[test]
+fn a_full_shard_logs_replies_only_as_far_as_its_ration_goes() -> TestResult {
+    let mut cluster = small_disk()?;
+    fill_all(&mut cluster)?;
+    for _ in 0..2 {
+        ensure(!is_refused(&mut cluster, "s1a", "get n0, get n1")?, "the first is refused")?;
+        ensure(is_refused(&mut cluster, "s1a", "get n0, get n1")?, "the second is not refused")?;
+        cluster.run(1_000 * DELAY_US)?;
+    }
+    Ok(())
 }
 
 fn log_bytes(cluster: &TestCluster) -> TestResult<u64> {
@@ -450,71 +485,4 @@ fn replies_that_are_announced_one_by_one_do_not_use_up_the_deadline() -> TestRes
     }
     let after_us = cluster.committed_after_us(ticket)?;
     ensure(after_us < 200 * DELAY_US, after_us)
-}
-
-/// Has `s2b` send four blocks, which `leader` proposes. It dies before it has the other shard's proposals. Then shard 0 is full.
-fn inherit(steps: &str, [leader, other]: [&str; 2], delegate_pauses: bool) -> TestResult<TestCluster> {
-    let mut cluster = small_disk()?;
-    cluster.world.hold(node(other)?, node(leader)?, 20 * DELAY_US);
-    for n in 0..4 {
-        cluster.ask("s2b", &steps.replace('#', &n.to_string()))?;
-    }
-    cluster.run(10 * DELAY_US)?;
-    cluster.world.crash(node(leader)?, 0);
-    if delegate_pauses {
-        cluster.world.pause(node("s2b")?, 8_000 * DELAY_US);
-    }
-    for name in ["s0a", "s0b", "s0c"] {
-        cluster.world.fill_disk(node(name)?, 20_000 * DELAY_US);
-    }
-    Ok(cluster)
-}
-
-/// How many of the keys `k0n0` to `k3n0` are set and can be read.
-fn count_delivered(cluster: &mut TestCluster) -> TestResult<usize> {
-    let tickets: Vec<_> =
-        (0..4).map(|n| cluster.ask("s2a", &format!("get k{n}n0"))).collect::<TestResult<_>>()?;
-    cluster.run(100 * DELAY_US)?;
-    let is_set = |&ticket: &_| matches!(cluster.world.reply(ticket), Some(Ok(Answer::Committed(outputs))) if outputs[0].1 != Output::Nil);
-    Ok(tickets.into_iter().filter(is_set).count())
-}
-
-const LARGE_REPLY: &str = "set k#n0 a, get x1, get y1";
-
-/// The largest checkpoint while shard 0 delivers large replies whose votes a new leader of shard 1 has cast.
-fn inherited_checkpoint_bytes(delegate_pauses: bool) -> TestResult<u64> {
-    let mut cluster = inherit(LARGE_REPLY, ["s1a", "s0a"], delegate_pauses)?;
-    let largest_bytes =
-        (0..300).try_fold(0, |most, _| checkpoint_bytes(&mut cluster).map(|it| it.max(most)))?;
-    ensure(count_delivered(&mut cluster)? == 4, "that a key stays locked")?;
-    ensure(!is_refused(&mut cluster, "s2a", "delete x0")?, "no delete")?;
-    Ok(largest_bytes)
-}
-
-#[test]
-fn the_replies_of_inherited_transactions_count_against_a_small_margin() -> TestResult {
-    let bytes = inherited_checkpoint_bytes(false)?;
-    ensure(bytes <= MARGIN_BYTES, bytes)
-}
-
-/// An open bug: `journal/bugs/inherited-replies-use-up-the-reserve.md`.
-#[test]
-#[should_panic(expected = "a checkpoint outgrew the margin")]
-fn inherited_replies_fit_in_a_small_margin_while_their_delegate_is_away() {
-    let bytes = inherited_checkpoint_bytes(true).unwrap();
-    assert!(bytes <= MARGIN_BYTES, "a checkpoint outgrew the margin, with {bytes} bytes");
-}
-
-/// A delivery that waited for room would keep those behind it from voting, and so their keys on shard 1 locked.
-#[test]
-fn what_a_full_shard_has_inherited_keeps_no_key_locked() -> TestResult {
-    let mut cluster = inherit("set k#n0 a, append x0 a, append y0 a, set k#n1 a", ["s0a", "s1a"], false)?;
-    cluster.run(6_000 * DELAY_US)?;
-    assert_eq!(count_delivered(&mut cluster)?, 4);
-    for steps in ["get k0n1, get k1n1, get k2n1, get k3n1", "delete x0", "flush"] {
-        let ticket = cluster.ask("s2a", steps)?;
-        cluster.run(1_000 * DELAY_US)?;
-        ensure(cluster.committed_after_us(ticket).is_ok(), steps)?;
-    }
-    Ok(())
 }
