@@ -259,6 +259,12 @@ impl<V, N: Copy + Ord, O> Learner<V, N, O> {
             .is_some_and(|txn| !txn.is_awaited && !txn.others_have_granted(self.own, timestamp))
     }
 
+    /// The latest vote of each other destination, whether or not it counts.
+    pub fn heard_votes(&self, id: TxnId) -> impl Iterator<Item = &V> {
+        let sides = self.transactions.get(&id).into_iter().flat_map(|txn| &txn.sides);
+        sides.filter(|side| side.shard != self.own).filter_map(|side| Some(&side.vote.as_ref()?.1))
+    }
+
     /// The latest proposal of `shard` that it has heard.
     pub fn proposal(&self, id: TxnId, shard: ShardId) -> Option<Proposal> {
         self.transactions.get(&id)?.sides.iter().find(|side| side.shard == shard)?.proposal

@@ -93,6 +93,11 @@ impl Learner {
         self.multicast.expects_grants(id, timestamp)
     }
 
+    /// The size of the other shards' votes that it has heard.
+    pub fn others_votes_bytes(&self, id: TxnId) -> u64 {
+        self.multicast.heard_votes(id).map(|(verdict, _)| verdict.size_bytes() as u64).sum()
+    }
+
     /// The ballot of the latest proposal of `shard` that it has heard.
     pub fn proposer(&self, id: TxnId, shard: ShardId) -> Option<Ballot> {
         Some(self.multicast.proposal(id, shard)?.ballot)

@@ -267,7 +267,9 @@ impl Job {
     /// answered before, so it becomes a read of that token instead.
     fn fit_full_shards(&mut self, directory: &Directory, cx: &Context) -> Result<(), ShardId> {
         let full = || self.parts.iter().filter(|(shard, _)| directory.is_full(*shard, cx));
-        let refusing = full().find(|(_, part)| !self.is_read() && !part.is_allowed_when_full());
+        // Only an attempt shows whether a part that adds no data would fit.
+        let may_fit = |part: &PreparedPart| self.is_read() || (self.refusals == 0 && part.adds_no_data());
+        let refusing = full().find(|(_, part)| !may_fit(part) && !part.is_allowed_when_full());
         let Some(&(refusing, _)) = refusing else { return Ok(()) };
         if !full().any(|(_, part)| part.token.is_some()) {
             return Err(refusing);

@@ -272,6 +272,11 @@ impl Replica {
         self.group.full_disks.set_small_margin(bytes);
     }
 
+    /// Says whether most of a full disk's reserve is left. That needs level 3.
+    pub fn set_slack(&mut self, has_slack: bool) {
+        self.group.full_disks.has_own_slack = has_slack;
+    }
+
     /// Says whether the disk is down to its reserve, which must be kept for deleting data.
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.group.full_disks.set_disk_full(is_full);

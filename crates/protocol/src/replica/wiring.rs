@@ -123,6 +123,7 @@ impl Replica {
         let cx = &mut self.cx;
         match health {
             Health::DiskFull => self.group.full_disks.on_disk_full(from, cx),
+            Health::HasSlack => self.group.full_disks.on_slack(from, cx),
             Health::SmallMargin(bytes) => self.group.full_disks.on_small_margin(from, bytes, cx),
             Health::PassedOn(complaint, tail, complainant) if self.scheduler.is_some() => {
                 self.group.on_complaint(from, complaint, tail, complainant, cx)
