@@ -516,7 +516,9 @@ fn five_replicas_soon_serve_with_a_hung_disk_a_slow_one_a_dead_one_and_a_broken_
         cluster.world.cut(node("s0d")?, node("s0b")?, FOR_EVER_US);
         let mut tickets = Vec::new();
         for second in 0..20 {
-            tickets.push(cluster.ask("s0c", &format!("set k{second}x0 a"))?);
+            for name in ["s0a", "s0b", "s0c", "s0d"] {
+                tickets.push(cluster.ask(name, &format!("set k{second}{name}0 a"))?);
+            }
             cluster.run(SECOND_US)?;
         }
         Ok(tickets.into_iter().any(|ticket| has_committed(&cluster, ticket)))
