@@ -50,6 +50,8 @@ While their delegate is down, each inherited large reply holds up the shard's ot
 **Putting off the delivery** was built in 526859d1, and undone. A full shard delivered only as many large replies and writes as its margin holds. The others waited, with their keys locked, until replies were forgotten or the shard had room.
 With the delegate paused, the shard then refused `DEL` in none of nine runs, against five of five before. But it caused a new wait without end: see the review.
 
+At first the small shard also judged the votes on reads. Those carry only sizes and are never announced, so an `MGET` of thousands of keys was always refused. Reads are now exempt, and with them what a script that only reads fetches.
+
 These were considered, and not built:
 
 - Logging the announced sizes and the flag for a small disk. A successor could then tell at the final timestamp that no predecessor has cast this vote, and abandon. That would make atomicity depend on flow control.

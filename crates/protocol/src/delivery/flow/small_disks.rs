@@ -127,7 +127,7 @@ impl Scheduler {
     pub(in crate::delivery) fn objects_to_date(&self, id: TxnId, env: &Env) -> bool {
         let open = &self.open[&id];
         open.progress.is_inherited()
-            && open.part.output_quota_bytes > Some(0)
+            && open.logs_values()
             && open.others().any(|shard| env.directory.has_small_disk(shard, env.cx))
     }
 
@@ -180,9 +180,14 @@ impl Scheduler {
 }
 
 impl Open {
+    /// Whether the votes on it may carry values.
+    fn logs_values(&self) -> bool {
+        self.part.output_quota_bytes > Some(0) && !self.part.is_cross_shard_read
+    }
+
     /// Whether it should see the other shards' votes before it casts its own.
     pub(in crate::delivery) fn fears_large_votes(&self, env: &Env) -> bool {
-        self.part.output_quota_bytes > Some(0)
+        self.logs_values()
             && env.group.is_short_of_room(env.cx)
             && self.others().any(|shard| !env.directory.has_small_disk(shard, env.cx))
     }
@@ -190,7 +195,9 @@ impl Open {
     /// Whether the other shards have cast larger votes than this one is ready for.
     fn has_unannounced_votes(&self, id: TxnId, env: &Env) -> bool {
         let expected_bytes = u64::from(self.part.announced.others_bytes) + env.cx.settings.limits.cheap_bytes;
-        env.group.is_short_of_room(env.cx) && env.learner.others_votes_bytes(id) > expected_bytes
+        self.logs_values()
+            && env.group.is_short_of_room(env.cx)
+            && env.learner.others_votes_bytes(id) > expected_bytes
     }
 
     /// Objects if there is no room for the `bytes` that it would take, and it may still be abandoned.

@@ -415,6 +415,16 @@ fn small_replies_and_large_disks_need_no_second_attempt() -> TestResult {
     Ok(())
 }
 
+/// The vote on it has only sizes, but those are more than a write's could be unannounced.
+#[test]
+fn a_small_disk_takes_part_in_a_read_of_thousands_of_keys() -> TestResult {
+    let mut cluster = small_disk()?;
+    let reads = Vec::from_iter((0..3_000).map(|n| format!("get k{n}n1")));
+    let ticket = cluster.ask("s2a", &format!("get n0, {}", reads.join(", ")))?;
+    cluster.run(1_000 * DELAY_US)?;
+    cluster.committed_after_us(ticket).map(drop)
+}
+
 /// A script that only reads fetches its values in verdicts, which are logged too.
 #[test]
 fn what_a_script_fetches_counts_against_a_small_margin() -> TestResult {
