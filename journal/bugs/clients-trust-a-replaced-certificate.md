@@ -18,7 +18,7 @@ The list follows the certificate inside the field `ca`, since earlier releases r
 For other clients the folder has `crl.pem`. A CRL lists serial numbers, so it lacks a certificate whose file was no longer in the folder. OpenSSL accepts it only from an authority that may sign CRLs, which an older one may after `skein issue-cert --all`.
 
 A model testing the first fix found two gaps. While the authority changed, `crl.pem` and `browser-ca.pem` lost the old authority too early; they now keep it for as long as `ca.pem` does. And spares' keys were never revoked; `--all` followed by
-`--retire-old` now does that. Replacing a server that began as a spare still leaves its spare's key valid until then.
+`--retire-old` now does that. [Replacing a server that began as a spare](spares-key-outlives-its-server.md) does too.
 
 The first fix also revoked a server as soon as the folder named its successor. Another model showed that `unsafe-recover` then refused it, when it came back with its shard's last copy.
 

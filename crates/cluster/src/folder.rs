@@ -5,7 +5,7 @@ use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use skein_config::Config;
+use skein_config::{Config, NodeConfig};
 use skein_data::Rights;
 use skein_trust::{Authority, Credentials, PeerIdentity};
 
@@ -61,7 +61,17 @@ fn retire_servers(dir: &Path, before: &Config, after: &Config) -> Result<(), Err
     }
     gone.retain(|server| !present.contains(server));
     authority.retire(&gone, &present)?;
+    let mut left = before.servers().filter(|(_, node)| gone.iter().any(|(id, _)| *id == node.id));
+    left.try_for_each(|(_, node)| retire_spare_of(&authority, node))?;
     publish_trust(&authority, after)
+}
+
+/// A successor may have begun as a spare, and its host then still has that key.
+pub fn retire_spare_of(authority: &Authority, server: &NodeConfig) -> Result<(), Error> {
+    if server.generation > 0 {
+        authority.retire_spare_of(&server.id, &server.client.host, crate::made_at(server))?;
+    }
+    Ok(())
 }
 
 /// The id and the identity of each node and learner.

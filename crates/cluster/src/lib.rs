@@ -25,7 +25,7 @@ mod target;
 pub use confirmation::Confirmation;
 pub use deploy::{Deployment, Host, Spare, format_folder};
 pub use error::Error;
-pub use folder::{CONFIG_FILE, identities, issue_certificate, note_restored, publish_trust};
+pub use folder::{CONFIG_FILE, identities, issue_certificate, note_restored, publish_trust, retire_spare_of};
 pub use growth::{Growth, update_folder};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Shards, Stuck, Turn, resp};

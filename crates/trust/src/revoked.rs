@@ -4,6 +4,7 @@
 //! for the same span, so those are the earlier ones. Unlike a list of serial numbers, this covers files that have been lost.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::path::Path;
 
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
@@ -13,9 +14,8 @@ use crate::{Error, PeerIdentity, files};
 /// Begins the list in a user's credentials. It follows the authority's certificate there, where any reader of PEM passes over it.
 const HEADING: &str = "# Certificates that end before these Unix times have been replaced.\n";
 
-/// The subject of a spare's certificate. It has no identity, so one line stands for all spares.
+/// The subject of a spare's certificate. It has no identity, so its line names its host.
 pub(crate) const SPARE: &str = "Skein spare";
-const ALL_SPARES: &str = "spares";
 
 #[derive(Default)]
 pub(crate) struct Revoked(BTreeMap<String, i64>);
@@ -77,8 +77,14 @@ impl Revoked {
         self.add_named(place.to_owned(), generation);
     }
 
-    pub fn add_spares(&mut self, end_s: i64) {
-        self.add_named(ALL_SPARES.to_owned(), end_s);
+    /// Revokes the certificates of the spares on `host` that end before `end_s`.
+    pub fn add_spares(&mut self, host: &str, end_s: i64) {
+        self.add_named(name_of_spares(host), end_s);
+    }
+
+    /// The earliest end of a valid certificate for those.
+    pub fn least_end_of_spares(&self, host: &str) -> i64 {
+        self.0.get(&name_of_spares(host)).copied().unwrap_or(0)
     }
 
     pub fn remove(&mut self, identity: PeerIdentity) {
@@ -97,18 +103,30 @@ impl Revoked {
 
     pub fn covers(&self, certificate: &X509Certificate) -> bool {
         let end_s = certificate.validity().not_after.timestamp();
-        if self.0.get(ALL_SPARES).is_some_and(|&least_s| end_s < least_s)
-            && certificate.subject().to_string().ends_with(SPARE)
-        {
-            return true;
-        }
+        let is_spare = certificate.subject().to_string().ends_with(SPARE);
         let names = certificate.subject_alternative_name().ok().flatten();
         names.iter().flat_map(|names| &names.value.general_names).any(|name| {
+            if is_spare {
+                return host_in(name).is_none_or(|host| end_s < self.least_end_of_spares(&host));
+            }
             let GeneralName::DNSName(name) = name else { return false };
             let is_below =
                 |(number, name): (i64, &str)| self.0.get(name).is_some_and(|&least| number < least);
             is_below((end_s, name)) || split_name(name).is_some_and(is_below)
         })
+    }
+}
+
+fn name_of_spares(host: &str) -> String {
+    format!("spare@{}", host.parse().map_or_else(|_| host.to_ascii_lowercase(), |ip: IpAddr| ip.to_string()))
+}
+
+fn host_in(name: &GeneralName) -> Option<String> {
+    match *name {
+        GeneralName::DNSName(host) => Some(host.to_owned()),
+        GeneralName::IPAddress(&[a, b, c, d]) => Some(IpAddr::from([a, b, c, d]).to_string()),
+        GeneralName::IPAddress(bytes) => Some(IpAddr::from(<[u8; 16]>::try_from(bytes).ok()?).to_string()),
+        _ => None,
     }
 }
 

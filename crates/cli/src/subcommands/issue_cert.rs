@@ -4,7 +4,9 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anyhow::Context;
-use skein_cluster::{Authority, CONFIG_FILE, Config, Spare, identities, issue_certificate, publish_trust};
+use skein_cluster::{
+    Authority, CONFIG_FILE, Config, Spare, identities, issue_certificate, publish_trust, retire_spare_of,
+};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("what").required(true)))]
@@ -24,7 +26,7 @@ pub struct Args {
     /// Once every node has its latest key: revoke the earlier keys, and end the trust in the earlier authority
     #[arg(long, group = "what")]
     retire_old: bool,
-    /// Issue the key with which `skein spare` waits on this host
+    /// Issue the key with which `skein spare` waits on this host. Its earlier ones are revoked
     #[arg(long, group = "what", value_name = "HOST")]
     spare: Option<String>,
 }
@@ -34,6 +36,7 @@ pub fn run(Args { dir, node, new_authority, retire_old, spare, .. }: Args) -> an
     let mut nodes = identities(&config);
     let dir = dir.display();
     if let Some(node) = node {
+        retire_spare_of(&authority, config.find(&node)?.1)?;
         let path = issue_certificate(&authority, &config, &node)?;
         nodes.retain(|(id, _)| *id == node);
         authority.revoke_earlier(&nodes)?;
@@ -45,7 +48,9 @@ pub fn run(Args { dir, node, new_authority, retire_old, spare, .. }: Args) -> an
     } else if let Some(spare) = spare {
         let spare = Spare::parse(spare.trim()).context("give the spare's name or IP address as --spare")?;
         let path = authority.issue_to_spare(&spare.host.name)?;
+        authority.retire_earlier_spares(&spare.host.name)?;
         say!("Wrote {}. Copy it to that host's folder of keys, with ca.pem and users.toml.", path.display());
+        say!("Send SIGHUP to any spare that waits there with an earlier key.");
     } else if retire_old {
         authority.retire_old(&nodes)?;
         say!(
@@ -60,8 +65,9 @@ pub fn run(Args { dir, node, new_authority, retire_old, spare, .. }: Args) -> an
         );
     } else {
         authority.renew()?;
-        nodes.iter().try_for_each(|(id, _)| issue_certificate(&authority, &config, id).map(drop))?;
+        // Spares go first, since a node that leaves takes only earlier keys of its host with it.
         authority.spares().iter().try_for_each(|host| authority.issue_to_spare(host).map(drop))?;
+        nodes.iter().try_for_each(|(id, _)| issue_certificate(&authority, &config, id).map(drop))?;
         say!(
             "Renewed all certificates. Copy {dir}/keys/{{ca.pem,node-NODE.pem}} to each node, and send it SIGHUP. Do likewise for any spares."
         );

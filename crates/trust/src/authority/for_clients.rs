@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::Path;
+use std::time::SystemTime;
 
 use rcgen::{
     CertificateRevocationListParams, CidrSubnet, ExtendedKeyUsagePurpose, GeneralSubtree, Issuer,
@@ -13,7 +14,7 @@ use rcgen::{
 };
 use x509_parser::pem::Pem;
 
-use super::{Authority, KEY, NEXT_KEY, end_of, name_of, own_params, read_key};
+use super::{Authority, KEY, NEXT_KEY, end_if_issued_at, end_of, name_of, own_params, read_key};
 use crate::credentials::CredentialsFile;
 use crate::revoked::Revoked;
 use crate::{Error, PeerIdentity, expiry, files, identity};
@@ -105,13 +106,22 @@ impl Authority {
         files::write(&path, &text)
     }
 
-    /// Revokes the spares' certificates from before those that are in the folder.
-    pub(super) fn retire_earlier_spares(&self) -> Result<(), Error> {
-        let (path, spares) = (self.dir.join(RETIRED), self.spares());
-        let ends = spares.iter().map(|host| end_of(&self.keys_dir().join(files::of_spare(host))));
-        let Some(end_s) = ends.collect::<Result<Vec<_>, _>>()?.into_iter().min() else { return Ok(()) };
+    /// Revokes the certificates of the spares on `host` from before the one that is in the folder.
+    pub fn retire_earlier_spares(&self, host: &str) -> Result<(), Error> {
+        self.retire_spares(host, end_of(&self.spare_path(host))?)
+    }
+
+    /// Revokes the keys with which server `id` may have waited as a spare on `host`, until it was `made`, and their renewals.
+    /// One that is later than the server's own certificate stays, since it is for a host that has been installed anew.
+    pub fn retire_spare_of(&self, id: &str, host: &str, made: SystemTime) -> Result<(), Error> {
+        self.retire_spares(host, end_of(&self.node_path(id)).unwrap_or(0).max(end_if_issued_at(made)) + 1)
+    }
+
+    fn retire_spares(&self, host: &str, end_s: i64) -> Result<(), Error> {
+        let (_lock, path) = (files::lock(&self.keys_dir())?, self.dir.join(RETIRED));
+        self.keep_certificate(&self.spare_path(host))?;
         let mut retired = Revoked::load(&path)?;
-        retired.add_spares(end_s);
+        retired.add_spares(host, end_s);
         retired.save(&path)
     }
 

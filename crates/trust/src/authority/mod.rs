@@ -83,9 +83,9 @@ impl Authority {
                 return Err(Error::NotReissued(path));
             }
         }
-        self.retire_earlier_spares()?;
         self.trust(&own)?;
         drop(lock);
+        self.spares().iter().try_for_each(|host| self.retire_earlier_spares(host))?;
         self.revoke_earlier(nodes)
     }
 
@@ -154,6 +154,10 @@ impl Authority {
         self.keys_dir().join(files::of_node(id))
     }
 
+    fn spare_path(&self, host: &str) -> PathBuf {
+        self.keys_dir().join(files::of_spare(host))
+    }
+
     fn ca_path(&self) -> PathBuf {
         self.keys_dir().join(files::CA)
     }
@@ -177,12 +181,13 @@ impl Authority {
     ) -> Result<PathBuf, Error> {
         let mut names: Vec<_> = hosts.iter().map(|&host| host.to_owned()).chain([identity.name()]).collect();
         names.dedup();
-        self.issue(self.node_path(id), params(&format!("Skein node {id}"), names)?)
+        self.issue(self.node_path(id), params(&format!("Skein node {id}"), names)?, 0)
     }
 
     /// Issues the key by which a spare on `host` proves itself to `skein heal`. Returns its file.
     pub fn issue_to_spare(&self, host: &str) -> Result<PathBuf, Error> {
-        self.issue(self.keys_dir().join(files::of_spare(host)), params(SPARE, vec![host.to_owned()])?)
+        let least_end_s = self.revoked_for_clients()?.least_end_of_spares(host);
+        self.issue(self.spare_path(host), params(SPARE, vec![host.to_owned()])?, least_end_s)
     }
 
     /// The hosts that have been issued one.
@@ -192,13 +197,16 @@ impl Authority {
         files.filter_map(|file| host(file.file_name().to_str()?)).collect()
     }
 
-    fn issue(&self, path: PathBuf, mut params: CertificateParams) -> Result<PathBuf, Error> {
+    fn issue(
+        &self,
+        path: PathBuf,
+        mut params: CertificateParams,
+        least_end_s: i64,
+    ) -> Result<PathBuf, Error> {
         let (own_key, _lock) = (self.key()?, files::lock(&self.keys_dir())?);
         // Revocation goes by the end, so that must rise even within a second, or if the clock has been set back.
-        if let Some(end_s) = end_of(&path).ok().filter(|&end_s| end_s >= params.not_after.unix_timestamp()) {
-            params.not_after =
-                (SystemTime::UNIX_EPOCH + Duration::from_secs(end_s.unsigned_abs() + 1)).into();
-        }
+        let end_s = params.not_after.unix_timestamp().max(least_end_s).max(end_of(&path).unwrap_or(0) + 1);
+        params.not_after = (SystemTime::UNIX_EPOCH + Duration::from_secs(end_s.unsigned_abs())).into();
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ServerAuth, ClientAuth];
@@ -259,6 +267,11 @@ fn read_key(path: &Path) -> Result<KeyPair, Error> {
 fn end_of(path: &Path) -> Result<i64, Error> {
     let end_s = expiry::read_each(&files::read(path)?, |it| it.validity().not_after.timestamp()).next();
     end_s.ok_or(()).map_err(files::malformed(path, "a certificate"))
+}
+
+/// The same for a certificate from that time.
+fn end_if_issued_at(time: SystemTime) -> i64 {
+    (time + VALID_DAYS * DAY).duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_secs() as i64)
 }
 
 /// Not the library's default of P-384, whose signatures are much slower.

@@ -104,6 +104,34 @@ fn clients_refuse_the_keys_that_have_been_replaced() {
 }
 
 #[test]
+fn the_key_with_which_a_server_has_waited_as_a_spare_ends_with_its_own() {
+    let folder = Folder::new();
+    let issue = |words: &str| succeeds(&mut skein(&folder.path("prod"), &format!("issue-cert {words}")));
+    let install = |host: &str| {
+        issue(&format!("--spare {host}"));
+        let [from, to] = [format!("prod/keys/spare-{host}.pem"), format!("old/node-{host}.pem")];
+        fs::copy(folder.path(&from), folder.path(&to)).unwrap();
+    };
+    let hosts = ["db4.example", "192.0.2.5", "2001:db8::6", "db7.example"];
+    let trusted = || hosts.map(|host| folder.is_trusted_by("admin", "old", (host, host)));
+    hosts.into_iter().for_each(install);
+    let first = folder.replace("s0a", hosts[0]);
+    assert_eq!(trusted(), [true; 4]);
+    let second = folder.replace(&first, hosts[1]);
+    assert_eq!(trusted(), [false, true, true, true]);
+    issue(&second);
+    assert_eq!(trusted(), [false, false, true, true]);
+    issue(&format!("--spare {}", hosts[2]));
+    install(hosts[0]);
+    assert_eq!(trusted(), [true, false, false, true]);
+    if is_installed("openssl", &["version"]) {
+        let words =
+            format!("-crl_check -CAfile prod/keys/ca.pem -CRLfile prod/crl.pem old/node-{}.pem", hosts[1]);
+        fails_saying(&mut folder.openssl_verify(&words), "certificate revoked");
+    }
+}
+
+#[test]
 fn the_authority_for_browsers_vouches_for_no_other_site() {
     if !is_installed("openssl", &["version"]) {
         return skip("name constraints", "openssl");
