@@ -49,6 +49,7 @@ A model went through the manual's warnings, and asked of each whether it lets so
 | Warning | Decision |
 | --- | --- |
 | A locked node listens on every interface | It lets nobody in: a stranger gets a TLS handshake, and the status codes of three probes. Binding the configured address would break NAT, and health checks over loopback. |
-| `skein up` trusts every local user | It does let them in, as a new Redis does. A password would keep out plain `redis-cli`, and checking the caller's user id would keep out a local HAProxy, Prometheus or container. `--locked` is for shared machines. |
+| `skein up` trusts every local user | It did let them in, and [no longer does](bugs/any-local-user-gets-in.md). The first decision was to leave it, since a check keeps out a local HAProxy, Prometheus or container too. |
 | `monitor` sees some keys' names | That takes its password, and finding a hot or stuck key is what the role is for. |
+| Data and backups are not encrypted | Their files are their owner's alone. |
 | Strangers can use the processor | They learn nothing by it. |

@@ -100,6 +100,9 @@ pub struct Config {
     /// unlocked cluster's.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub locked: bool,
+    /// Whether a node without keys admits every user of its machine, and not only its own and root.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub all_local_users: bool,
     /// Whether `skein restore` has made the cluster, and has yet to fill it. It then serves no key from its very start.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_restore: bool,
@@ -276,6 +279,7 @@ impl Config {
             behind_proxy: false,
             one_machine: false,
             locked: false,
+            all_local_users: false,
             awaits_restore: false,
             fault_injection: false,
             founding_shards: None,

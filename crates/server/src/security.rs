@@ -7,13 +7,14 @@ use skein_protocol::NodeId;
 use skein_trust::Keys;
 
 use crate::error::Error;
+use crate::net::local_users;
 
 /// How a node is protected against unauthorized access.
 #[derive(Clone, Debug)]
 pub enum Security {
     /// TLS on all ports, with passwords for users and certificates for peers. The keys are in the first of these folders that exists.
     Locked(Vec<PathBuf>),
-    /// No authentication, so the node refuses to listen on anything but loopback.
+    /// No passwords, so the node listens only on loopback, and admits only its own user and root.
     LoopbackOnly,
     /// No authentication on any interface, because the operator passed `--insecure`.
     Insecure,
@@ -37,6 +38,7 @@ impl Security {
             (Self::Insecure, Some(_)) => {
                 tracing::warn!("insecure: whoever can reach this node can do anything")
             }
+            (Self::LoopbackOnly, None) if !config.all_local_users => local_users::shut_out_others(),
             (_, None) => {}
         }
         Ok(None)

@@ -50,6 +50,9 @@ pub struct Args {
     /// Require TLS and passwords, as a real deployment does. The keys and credentials are put in the folder
     #[arg(long)]
     locked: bool,
+    /// Give all rights to every user of this machine, and not only to you and root [default: false]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true", conflicts_with = "locked")]
+    all_local_users: Option<bool>,
     /// Return once every shard serves, and leave the cluster running
     #[arg(long)]
     detach: bool,
@@ -69,6 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         io_threads,
         level,
         locked,
+        all_local_users,
         detach,
     } = args;
     let interrupt = Interrupt::catch()?;
@@ -86,6 +90,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         io_threads,
         level: level.map(Level),
         locked,
+        all_local_users,
     };
     let cluster = LocalCluster::create(&dir, &spec)?;
     // If this command fails, it must not stop nodes that were already running.

@@ -11,7 +11,7 @@ use skein_cluster::{Fault, Spec};
 use tempfile::TempDir;
 
 use crate::deployment::init;
-use crate::harness::{Cluster, SKEIN, fails_saying, ok, script, skein, succeeds, text};
+use crate::harness::{Cluster, SKEIN, eventually, fails_saying, ok, script, skein, succeeds, text};
 
 fn sole_replica(locked: bool) -> Spec {
     Spec { replicas: Some(1), locked, ..Spec::default() }
@@ -40,6 +40,76 @@ fn an_unlocked_node_refuses_a_web_page_whose_name_resolves_to_loopback() {
             assert_eq!(code(line, host), "403", "{line} from {host}");
         }
     }
+}
+
+/// Runs these lines of bash as the user `nobody`, if this test may.
+#[cfg(target_os = "linux")]
+fn as_nobody(lines: &str) -> Option<Command> {
+    let command = |lines: &str| {
+        let mut command = crate::harness::as_root("setpriv");
+        command
+            .args(["--reuid=65534", "--regid=65534", "--clear-groups", "bash", "-c", lines])
+            .current_dir("/");
+        command
+    };
+    command("true").output().is_ok_and(|output| output.status.success()).then(|| command(lines))
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn an_unlocked_node_admits_other_users_only_if_asked_to() {
+    let cluster = Cluster::start_like(sole_replica(false), 1);
+    let node = cluster.node("s0a");
+    let send = |port: u16, text: &str| format!("exec 3<>/dev/tcp/127.0.0.1/{port}; printf '{text}' >&3");
+    let Some(mut write_and_close) = as_nobody(&send(node.client.port, "SET seat eve\r\n")) else {
+        return crate::transactions::skip("other users", "root");
+    };
+    // The kernel says that root owns what is left of a closed socket.
+    cluster.fault(Fault::Pause, "s0a");
+    succeeds(&mut write_and_close);
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    cluster.fault(Fault::Resume, "s0a");
+    succeeds(&mut write_and_close);
+
+    let requests = [
+        (node.client.port, "QUIT\r\n", "+OK"),
+        (node.cluster_port.unwrap(), "QUIT\r\n", "+OK"),
+        (node.http.port, "GET /config HTTP/1.0\r\n\r\n", "s0a"),
+        (node.peer.port, "config", "s0a"),
+    ];
+    let ask = |port, text| {
+        crate::harness::printed(&as_nobody(&(send(port, text) + "; cat <&3")).unwrap().output().unwrap())
+    };
+    for (port, text, answer) in requests {
+        eventually("a refusal", || {
+            let said = ask(port, text);
+            assert!(!said.contains(answer), "{said}");
+            said.contains("--all-local-users")
+        });
+    }
+    assert_eq!(cluster.ask("s0a", &["SET seat ann NX"]), ok());
+
+    cluster.local.stop().unwrap();
+    succeeds(&mut skein(cluster.local.dir(), "up --detach --all-local-users"));
+    let _guard = cluster.local.guard().unwrap();
+    for (port, text, answer) in requests {
+        eventually("an answer", || ask(port, text).contains(answer));
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn an_unlocked_node_tells_nothing_to_another_user_on_a_peers_port() {
+    let cluster = Cluster::start(1);
+    cluster.fault(Fault::Kill, "s0c");
+    cluster.fault(Fault::Kill, "s0b");
+    cluster.fault(Fault::Pause, "s0a");
+    let listener = std::net::TcpListener::bind(cluster.node("s0c").peer.listen_on()).unwrap();
+    let is_given_away = std::os::unix::fs::fchown(&listener, Some(65534), None).is_ok();
+    cluster.fault(Fault::Resume, "s0a");
+    // Only root can do that.
+    let (mut dialled, _) = listener.accept().unwrap();
+    assert!(!is_given_away || dialled.read(&mut [0]).unwrap_or(0) == 0);
 }
 
 #[test]

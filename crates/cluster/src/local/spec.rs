@@ -42,6 +42,8 @@ pub struct Spec {
     pub level: Option<Level>,
     /// Whether to give it certificates and users, as a real deployment has. This cannot be changed later.
     pub locked: bool,
+    /// See [`Config::all_local_users`].
+    pub all_local_users: Option<bool>,
     /// See [`Config::awaits_restore`]. It counts only for a new cluster.
     pub awaits_restore: bool,
 }
@@ -97,6 +99,7 @@ impl Spec {
         config.delay = self.delay.unwrap_or(config.delay);
         config.rollback_tolerance = self.rollback_tolerance.or(config.rollback_tolerance);
         config.delivery = self.delivery.unwrap_or(config.delivery);
+        config.all_local_users = self.all_local_users.unwrap_or(config.all_local_users);
         config.io_threads = self.io_threads.unwrap_or(config.io_threads);
         // The file holds a rounded size, and the same option given again must not count as a change.
         if let Some(memory) = self.memory.filter(|memory| memory.to_string() != config.memory.to_string()) {

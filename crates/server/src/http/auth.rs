@@ -24,14 +24,21 @@ use skein_trust::{Keys, Port};
 use tokio::net::TcpListener;
 
 use super::probes;
-use crate::net::preauth::{self, LOGIN_TIMEOUT};
+use crate::net::preauth::{self, LOGIN_TIMEOUT, OTHER_USER, Rejection};
 
 const COPYING: [&str; 2] = ["/changes", "/backup"];
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
 
-const NOT_TLS: &[u8] =
-    b"HTTP/1.0 400 Bad Request\r\n\r\nthis node is locked; use https and a user's credentials\n";
+fn explain(why: Rejection) -> Vec<u8> {
+    let (status, text) = match why {
+        Rejection::NotTls => {
+            (StatusCode::BAD_REQUEST, "this node is locked; use https and a user's credentials")
+        }
+        Rejection::OtherUser => (StatusCode::FORBIDDEN, OTHER_USER),
+    };
+    format!("HTTP/1.0 {status}\r\n\r\n{text}\n").into()
+}
 
 /// Serves `router`. Every request has to show its password anew, so a connection never leaves the pre-auth queue.
 pub(crate) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router: Router) {
@@ -39,7 +46,7 @@ pub(crate) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router
     let attend = move |tcp, _| {
         let (keys, service) = (keys.clone(), service.clone());
         async move {
-            let stream = preauth::secure(keys.as_deref(), Port::Users, tcp, NOT_TLS).await.ok()?;
+            let stream = preauth::secure(keys.as_deref(), Port::Users, tcp, explain).await.ok()?;
             let mut server = http1::Builder::new();
             server.timer(TokioTimer::new()).header_read_timeout(LOGIN_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
             let Some(keys) = keys else {
@@ -89,7 +96,7 @@ async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Ne
     }
 }
 
-/// For a node that trusts everybody on its machine. A browser there also runs the pages of other sites, and such a site
+/// For a node that trusts its own user on its machine. A browser there also runs the pages of other sites, and such a site
 /// can have its name resolved to loopback (DNS rebinding). The browser then names that site in `Host`, which it never omits.
 pub(crate) async fn refuse_other_names(request: Request, next: Next) -> Response {
     if request.headers().get_all(header::HOST).iter().all(is_localhost_or_ip) {

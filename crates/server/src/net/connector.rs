@@ -25,7 +25,8 @@ use super::learners::CurrentLearner;
 use super::length_prefix::{frame, line, read_frame, read_line, send};
 use super::link_task::LinkTask;
 use super::names::Names;
-use super::{config_fetch, preauth, revocations};
+use super::preauth::{OTHER_USER, Rejection};
+use super::{config_fetch, local_users, preauth, revocations};
 use crate::clock;
 use crate::error::Error;
 use crate::levels::mismatch;
@@ -191,7 +192,7 @@ impl Connector {
             let tcp = TcpStream::connect(&*self.names.resolve(&wanted.peer).await?).await?;
             let mut stream = match &self.keys {
                 Some(keys) => keys.dial(identity(to, wanted.generation), tcp).await?,
-                None => Stream::Left(tcp),
+                None => local_users::check_listener(&tcp).map(|()| Stream::Left(tcp))?,
             };
             send(&mut stream, &[&MAGIC[..], &line(&hello), &self.encode_successors()].concat()).await?;
             let why = read_line(&mut stream).await?;
@@ -340,8 +341,11 @@ impl Connector {
 
     /// The listener's side of [`open`](Self::open).
     pub async fn greet(self: &Arc<Self>, tcp: TcpStream) -> io::Result<(Hello, Stream)> {
-        let not_tls = line(b"it is locked and this node is not; give every node --keys");
-        let mut stream = preauth::secure(self.keys.as_deref(), Port::Peers, tcp, &not_tls).await?;
+        let explain = |why| match why {
+            Rejection::NotTls => line(b"it is locked and this node is not; give every node --keys"),
+            Rejection::OtherUser => line(OTHER_USER.as_bytes()),
+        };
+        let mut stream = preauth::secure(self.keys.as_deref(), Port::Peers, tcp, explain).await?;
         let mut magic = [0; MAGIC.len()];
         stream.read_exact(&mut magic).await?;
         if magic == config_fetch::MAGIC {

@@ -7,6 +7,7 @@ mod frame;
 mod learners;
 pub(crate) mod length_prefix;
 mod link_task;
+pub(crate) mod local_users;
 mod names;
 pub(crate) mod open_files;
 pub(crate) mod overload;

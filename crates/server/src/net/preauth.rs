@@ -17,7 +17,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::overload::Overload;
-use super::{open_files, tcp_state};
+use super::{local_users, open_files, tcp_state};
 use crate::clock;
 
 /// The length of the kernel's accept queue.
@@ -191,26 +191,39 @@ pub(crate) async fn skip_proxy_header(tcp: &mut TcpStream) -> io::Result<bool> {
     timeout(LOGIN_TIMEOUT, read).await?
 }
 
-/// Runs the TLS handshake if the node has keys. A client that does not speak TLS is sent `rejection`, an error message
-/// in its own protocol.
+/// Why a caller is turned away before it has said anything.
+pub(crate) enum Rejection {
+    NotTls,
+    OtherUser,
+}
+
+/// What [`Rejection::OtherUser`] means, in any protocol.
+pub(crate) const OTHER_USER: &str =
+    "this node admits only root and the user who runs it; see --locked and --all-local-users of `skein up`";
+
+/// Runs the TLS handshake if the node has keys, and otherwise checks [who calls](local_users). `explain` gives the error message
+/// in the port's own protocol.
 pub(crate) async fn secure(
     keys: Option<&Keys>,
     port: Port,
     mut tcp: TcpStream,
-    rejection: &[u8],
+    explain: fn(Rejection) -> Vec<u8>,
 ) -> io::Result<Stream> {
-    let Some(keys) = keys else { return Ok(Stream::Left(tcp)) };
     let handshake = async {
         let mut first = [0];
-        tcp.peek(&mut first).await?;
-        if first == [TLS_HANDSHAKE] {
-            return keys.accept(port, tcp).await;
-        }
-        tcp.write_all(rejection).await?;
+        let rejection = match keys {
+            None if local_users::admits(&tcp) => return Ok(Stream::Left(tcp)),
+            None => Rejection::OtherUser,
+            Some(keys) if tcp.peek(&mut first).await? == 1 && first == [TLS_HANDSHAKE] => {
+                return keys.accept(port, tcp).await;
+            }
+            Some(_) => Rejection::NotTls,
+        };
+        tcp.write_all(&explain(rejection)).await?;
         tcp.shutdown().await?;
         // Closing with input unread would reset the connection, and the rejection might be lost.
         tokio::io::copy(&mut tcp.take(64 << 10), &mut tokio::io::sink()).await?;
-        Err(io::Error::new(ErrorKind::InvalidData, "it does not speak TLS"))
+        Err(io::Error::new(ErrorKind::InvalidData, "it does not speak TLS, or is another user's"))
     };
     timeout(LOGIN_TIMEOUT, handshake).await?
 }

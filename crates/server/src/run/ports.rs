@@ -23,7 +23,7 @@ use crate::key_counts::KeyCounts;
 use crate::monitoring::{Observer, overview};
 use crate::net::LinkTask;
 use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT, Purpose, ready};
-use crate::net::preauth::{self, BACKLOG};
+use crate::net::preauth::{self, BACKLOG, OTHER_USER, Rejection};
 
 /// Fails if another process answers as this node at its peer address. It waits for that name to be looked up.
 ///
@@ -207,11 +207,16 @@ async fn admit_client(
     keys: Option<Arc<Keys>>,
     frontends: Arc<Frontends>,
 ) -> io::Result<()> {
-    const NOT_TLS: &[u8] = b"-ERR this node is locked; connect with TLS and a user's credentials\r\n";
+    let explain = |why| match why {
+        Rejection::NotTls => {
+            b"-ERR this node is locked; connect with TLS and a user's credentials\r\n".into()
+        }
+        Rejection::OtherUser => format!("-ERR {OTHER_USER}\r\n").into(),
+    };
     let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
     // Without TLS, the session finds such a header.
     let is_proxied = keys.is_some() && preauth::skip_proxy_header(&mut tcp).await?;
-    let mut stream = preauth::secure(keys.as_deref(), Port::Users, tcp, NOT_TLS).await?;
+    let mut stream = preauth::secure(keys.as_deref(), Port::Users, tcp, explain).await?;
     // It is told so here, where it still counts against the port's limit.
     if frontends.is_full() {
         stream.write_all(b"-ERR max number of clients reached\r\n").await?;

@@ -27,6 +27,7 @@ use tokio::sync::{Mutex, Notify};
 use super::{joining, ports, reload};
 use crate::error::Error;
 use crate::http::auth;
+use crate::net::local_users;
 use crate::security::Security;
 
 /// For the answer to leave. A healer that misses it finds the node a little later.
@@ -113,7 +114,11 @@ impl Spare {
             Security::LoopbackOnly if !self.address.listen_on().ip().is_loopback() => {
                 Err(Error::Unlocked(self.address.clone()))
             }
-            Security::LoopbackOnly | Security::Insecure => Ok(None),
+            Security::LoopbackOnly => {
+                local_users::shut_out_others();
+                Ok(None)
+            }
+            Security::Insecure => Ok(None),
         }
     }
 }
