@@ -65,6 +65,20 @@ impl RemoteCluster {
         Ok(Self { config: parse_config(&body, client)?, credentials })
     }
 
+    /// The same without the client port, which an overloaded node holds back. It works if the node's ports are laid out as by default.
+    pub fn discover_by_http(
+        client: &Address,
+        credentials: Option<Credentials>,
+        timeout: Duration,
+    ) -> Option<Self> {
+        let address = client.of_spare();
+        let body = http::call(&address, credentials.as_ref(), Method::GET, "/config", timeout).ok()?;
+        let config = parse_config(&body, client).ok()?;
+        let fits =
+            config.nodes().any(|(_, it)| (it.client.port, it.http.port) == (client.port, address.port));
+        fits.then_some(Self { config, credentials })
+    }
+
     /// The config that a node runs with. This needs no client connection, which an overloaded node may hold back.
     pub fn config_of(&self, node: &NodeConfig, timeout: Duration) -> Result<Config, Error> {
         parse_config(&self.call(node, Method::GET, "/config", timeout)?, &node.http)
