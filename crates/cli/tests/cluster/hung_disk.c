@@ -2,7 +2,8 @@
  * If that file is not empty, only those of the thread that it names do.
  * While it has the file PID.unreadable, its reads fail. While it has PID.reads, those of the thread that this names wait.
  * PID.large does the same to reads of 64 KiB or more. While it has PID.folders, its listings of folders wait.
- * While it has PID.failing, its writes reach the disk, and then fail. */
+ * While it has PID.failing, its writes reach the disk, and then fail.
+ * While the folder has the file `cold`, each read takes 20 ms, and leaves nothing of its file in the page cache. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -40,6 +41,13 @@ ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
     wait_while(".reads");
     if (length >= 65536) wait_while(".large");
     char path[4096];
+    snprintf(path, sizeof path, "%s/cold", getenv("HUNG_DISKS"));
+    if (access(path, F_OK) == 0) {
+        usleep(20000);
+        ssize_t read = syscall(SYS_pread64, file, bytes, length, offset);
+        posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+        return read;
+    }
     snprintf(path, sizeof path, "%s/%d.unreadable", getenv("HUNG_DISKS"), getpid());
     if (access(path, F_OK) != 0) return syscall(SYS_pread64, file, bytes, length, offset);
     errno = EIO;
