@@ -8,6 +8,8 @@ mod access;
 mod backup;
 mod bench;
 mod channels;
+#[cfg(target_os = "linux")]
+mod cold_overload;
 mod commands;
 mod contention;
 mod deployment;
