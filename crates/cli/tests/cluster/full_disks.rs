@@ -129,6 +129,24 @@ impl Shard {
 }
 
 #[test]
+fn a_plan_that_would_fill_a_targets_disk_moves_nothing() {
+    let Some(mut shard) = Shard::start(3, 48) else { return };
+    let cluster = &mut shard.cluster;
+    succeeds(&mut skein(cluster.local.dir(), "add-shard"));
+    succeeds(&mut skein(cluster.local.dir(), "move --slots 0-16383 --to 1"));
+    cluster.local = skein_cluster::LocalCluster::open(cluster.local.dir()).unwrap();
+    for first in (0..2_000).step_by(20) {
+        let pairs = String::from_iter((first..first + 20).map(|at| format!(" key:{at} {}", value(at))));
+        assert_eq!(cluster.ask("s1a", &[format!("MSET{pairs}")]), ok());
+    }
+    cluster.wait_until(|status| {
+        status.nodes().flat_map(|node| &node.status).any(|it| it.store_bytes > 48 << 20)
+    });
+    fails_saying(&mut skein(cluster.local.dir(), "remove-shard 1"), "has only");
+    assert!(cluster.local.status().unwrap().shards[0].slots.is_empty());
+}
+
+#[test]
 fn a_shard_that_has_filled_its_disks_refuses_new_data_until_keys_are_deleted() {
     let Some(shard) = Shard::start(3, 96) else { return };
     let cluster = &shard.cluster;
