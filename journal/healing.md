@@ -55,10 +55,6 @@ On a local 1 × 3 with 582 MiB and the same load, the successor of a destroyed l
 
 ## What is left
 
-- A second disk that is lost between a spare's acceptance and the end of its copy strands a shard of three, as after any replacement of a dead server.
-- Five replicas with two dead are left to an operator.
-- A claim whose spare has died blocks the shard's other replacements until another spare is ready, even if the old server is back.
-- `skein replace --cancel` closes a learner's claim. If that had followed a healer's whose spare accepted and then stayed down, the spare can still start later.
-- A misspelt zone passes for a new one. The healer says that no node is in it, and prefers the old server's zone.
+- [A second disk that is lost during the copy](bugs/healer-leaves-work-to-an-operator.md#a-second-disk) stops a shard of three, as after any replacement of a dead server.
 - Only the healer's own folder gets the successor's key, and load balancers must be told by other means.
 - A test runs the spare's command line from its unit, but the unit and its hand-over have not run under systemd.

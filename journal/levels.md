@@ -90,7 +90,7 @@ These runs had that fix. Each took 30 s on two cores, at a load average of about
 | That time out | 9 and 6 | 44 and 88 |
 | That wait | 5 and 4 | 28 and 13 |
 
-So restarts multiply the refusals of a cluster that is swamped already. Whether only the CPU that they take does that was not established.
+So restarts multiply the refusals of a cluster that is swamped already. Whether only the CPU that they take does that was not established. [The command's own share](bugs/restart-starves-a-shared-machine.md) was found later.
 Excusing only the kinds of refusal that the controls had seen failed too, in 9 of 10 runs at a load average of 165, once with a refusal of one of the load's first requests.
 
 There are now three checks:

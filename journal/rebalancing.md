@@ -38,5 +38,5 @@ The machine's load was over 130, and every booking was late before anything move
 
 ## What is left
 
-- Free space is not part of the plan. A full target ends the command with an error.
+- A plan that would fill a target [is refused](bugs/plan-fills-a-targets-disk.md), and not changed to fit.
 - Two commands that start within the same moment are not told apart. Their plans are nearly the same.

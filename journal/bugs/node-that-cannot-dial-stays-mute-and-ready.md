@@ -25,7 +25,7 @@ Each `Append` says whether the leader hears that follower, and a follower that i
 ## Cost
 
 One byte in each `Append`. If the other connection is dead too and nothing has shown that yet, the new dial comes up to 2 s later.
-A node that cannot dial still cannot reach the nodes of other shards that have not dialled it.
+A node that cannot dial still cannot reach the nodes of other shards that have not dialled it. It is then [not ready](isolated-node-stays-ready.md).
 
 ## Attempts that failed
 

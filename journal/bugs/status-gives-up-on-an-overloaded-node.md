@@ -19,11 +19,14 @@ The time that this node took no longer leaves the others less than the 0.6 s tha
 
 `status` must still end within a second if that node has hung. So after 150 ms it also tries the port two above, which is the HTTP port by default and is not held back. If that is silent too, it gives up.
 
+A flood could still use up the 10 s. So after 150 ms every command also asks that port for the config, and takes it if it lists a node with just those two ports. The client port is then not needed at all.
+Other new connections still wait during an overload. That is how the node [gets out of it](reconnecting-clients-never-get-an-answer.md): accepting all, even only to refuse them, took its whole processor.
+
 `skein replace` asked client ports for the running config too, and skipped its check for an outdated folder if none answered. It now asks the HTTP ports.
 
 ## Test
 
-In `crates/cli/tests/cluster`: `commands_wait_for_a_named_node_that_is_slow_and_say_so` and `an_outdated_folder_is_noticed_although_no_client_port_answers`. Both fail without the fix. `status_waits_for_a_named_node_that_holds_back_only_clients` and `status_does_not_wait_for_a_named_node_that_has_hung` hold the two sides of `status`.
+In `crates/cli/tests/cluster`: `commands_wait_for_a_named_node_that_is_slow_and_say_so` and `an_outdated_folder_is_noticed_although_no_client_port_answers`. Both fail without the fix. `status_waits_for_a_named_node_that_holds_back_only_clients` and `status_does_not_wait_for_a_named_node_that_has_hung` hold the two sides of `status`. `status_needs_no_answer_from_the_client_port_of_the_named_node` has the flood.
 
 ## Cost
 

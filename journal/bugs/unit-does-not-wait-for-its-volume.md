@@ -13,6 +13,7 @@ Status: fixed.
 ## Fix
 
 `RequiresMountsFor=` names the real path, and the folders of the config and the program. A volume that systemd does not know of, because a script mounts it, still cannot be waited for.
+No fix is possible for that: to the node, the empty folder beneath is the same as a new disk, which it must fill. No commit is lost by it, and the node warns once its folder has been mounted over.
 
 ## Test
 

@@ -68,10 +68,18 @@ fn discover(
 ) -> anyhow::Result<RemoteCluster> {
     let (found, waiting) = mpsc::channel();
     let (asked, started) = (address.clone(), Instant::now());
+    let by_http = {
+        let (found, asked, credentials) = (found.clone(), asked.clone(), credentials.clone());
+        move || {
+            RemoteCluster::discover_by_http(&asked, credentials, CONNECT_TIMEOUT)
+                .map(|it| drop(found.send(Ok(it))))
+        }
+    };
     thread::spawn(move || drop(found.send(RemoteCluster::discover(&asked, credentials, CONNECT_TIMEOUT))));
     if let Ok(result) = waiting.recv_timeout(PROBE_AFTER) {
         return Ok(result?);
     }
+    thread::spawn(by_http);
     let has_hung = has_hung(address);
     if let Ok(result) = waiting.recv_timeout(ClusterStatus::TIMEOUT.saturating_sub(started.elapsed())) {
         return Ok(result?);

@@ -9,8 +9,9 @@ use std::io::{Read, Seek, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use skein_config::{Address, Config, ShardConfig};
+use skein_config::{Address, Config, NodeConfig, ShardConfig};
 use skein_data::{RosterChange, ShardId};
+use skein_protocol::NodeId;
 
 use crate::error::Context;
 use crate::{Authority, Error, RemoteCluster, addresses, folder, issue_certificate};
@@ -25,6 +26,8 @@ pub struct Growth {
     dir: PathBuf,
     note: File,
     cluster: RemoteCluster,
+    /// The successors that shards have agreed to. They may be from another copy of the folder, and have yet to open their ports.
+    claimed: Vec<(NodeId, NodeConfig)>,
     /// The shards that an interrupted command has proposed, or else none, at the next number.
     begun: Range<usize>,
 }
@@ -40,7 +43,8 @@ impl Growth {
             locked => locked.map_err(Into::into).while_trying_to("lock", &path)?,
         }
         note.read_to_string(&mut text).while_trying_to("read", &path)?;
-        if cluster.refresh(crate::ClusterStatus::TIMEOUT)?.nodes().all(|node| node.status.is_none()) {
+        let status = cluster.follow(crate::ClusterStatus::TIMEOUT)?;
+        if status.nodes().all(|node| node.status.is_none()) {
             return Err(Error::NotResized("no node answers, and the cluster must be running".to_owned()));
         }
         let next = cluster.config.shards.len();
@@ -52,7 +56,14 @@ impl Growth {
         let is_left = |noted: &Range<usize>| {
             cluster.config.shards.get(noted.clone()).is_some_and(|it| it.iter().all(|it| !it.removed))
         };
-        Ok(Self { dir: dir.to_owned(), note, begun: noted.filter(is_left).unwrap_or(next..next), cluster })
+        let claimed = status.shards.iter().filter_map(|shard| shard.claimed()).collect();
+        Ok(Self {
+            dir: dir.to_owned(),
+            note,
+            begun: noted.filter(is_left).unwrap_or(next..next),
+            cluster,
+            claimed,
+        })
     }
 
     /// The same for an unlocked cluster whose folder is elsewhere. An empty `scratch` folder stands in for that.
@@ -81,6 +92,7 @@ impl Growth {
     pub fn base(&self) -> Config {
         let mut config = self.cluster.config.clone();
         config.shards.truncate(self.begun.start);
+        self.claimed.iter().for_each(|(place, server)| config.learn_successor(*place, server));
         config
     }
 

@@ -188,6 +188,30 @@ impl RemoteCluster {
         })
     }
 
+    /// Withdraws a [needless claim](crate::ShardStatus::needless_claim), and revokes the key that its spare may have been given. Returns what
+    /// to tell the operator.
+    pub fn give_up_spare(
+        &self,
+        dir: Option<&Path>,
+        status: &ClusterStatus,
+        (place, server): &(NodeId, NodeConfig),
+    ) -> Result<String, Error> {
+        self.withdraw_claim(status, *place, server)?;
+        let mut news =
+            format!("{} is back, so the claim of {} is withdrawn", status.node(*place).id, server.id);
+        if let Some(dir) = dir.filter(|_| self.credentials.is_some()) {
+            let authority = Authority::at(dir);
+            edit(dir, |config| {
+                authority.revoke(server.identity(*place))?;
+                authority.retire(&[(&server.id, server.identity(*place))], &folder::identities(config))?;
+                folder::publish_trust(&authority, config)
+            })?;
+            self.revoke_learner(*place, server);
+            news += &format!("; copy {}/keys/revoked.txt to every server, and send SIGHUP", dir.display());
+        }
+        Ok(news)
+    }
+
     /// Tells a learner that the folder has promoted it. This does nothing to a node that has taken its place already.
     pub fn notify_promotion(&self, learner: &NodeConfig) -> Result<(), Error> {
         self.call(learner, Method::POST, &format!("/promote/{}", learner.id), ClusterStatus::TIMEOUT)

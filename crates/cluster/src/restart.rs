@@ -3,7 +3,7 @@
 //! One node goes first, alone, so that a program or a config that cannot start costs one replica. Then each shard goes at its own pace:
 //! a replica stops only if the shard [can spare it](ShardWatch), and the next waits until it has caught up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::{self, sleep};
@@ -16,7 +16,7 @@ use skein_monitoring::spare::ShardWatch;
 use skein_protocol::{NodeId, Role};
 
 use crate::remote::TIMEOUT;
-use crate::{Error, RemoteCluster, Target, Turn};
+use crate::{ClusterStatus, Error, RemoteCluster, Target, Turn};
 
 /// How long it waits for a shard to have a replica to spare, before it skips the shard.
 const SPARE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,12 +26,15 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 
+/// A starting node keeps a core busy, and makes its shard elect a leader. The machine's other nodes need the rest.
+const CORES_PER_RESTART: usize = 4;
+
 /// What to restart, and how.
 pub struct RollingRestart<'a> {
     /// The nodes of a local cluster are started with its handle's program. Others restart themselves.
     pub target: &'a Target,
-    /// The most shards that lack a replica at one time.
-    pub shards_at_once: usize,
+    /// The most shards that lack a replica at one time. By default it is as many as the machines have cores for.
+    pub shards_at_once: Option<usize>,
     /// How long a node may take to start and to catch up.
     pub timeout: Duration,
     /// Whether to restart even a node without which its shard stops.
@@ -49,6 +52,8 @@ pub struct Restarted {
     pub nodes: BTreeSet<String>,
     /// Which servers were left alone, and why.
     pub skipped: BTreeSet<String>,
+    /// The shards that need no restart, since they are being removed.
+    pub leaving: BTreeSet<ShardId>,
 }
 
 struct Run<'a> {
@@ -68,6 +73,15 @@ struct ShardRun<'a> {
     watch: ShardWatch,
 }
 
+/// How many nodes can start at once without taking the processor from those that serve. All shards may begin on the same machines.
+fn room_for_restarts(status: &ClusterStatus, replicas: usize) -> usize {
+    let cores =
+        status.nodes().filter_map(|node| Some((&node.client.host, node.status.as_ref()?.cores as usize)));
+    let machines = BTreeMap::from_iter(cores);
+    let room: usize = machines.values().map(|cores| (cores / CORES_PER_RESTART).max(1)).sum();
+    (room / machines.len().clamp(1, replicas)).max(1)
+}
+
 fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
@@ -83,12 +97,19 @@ impl RollingRestart<'_> {
             let (node, problem) = ("some node".to_owned(), status.first_problem().unwrap_or_default());
             return Err(Error::MustAnswer { node, problem });
         }
+        shards.retain(|&shard| status.shards.get(shard.into()).is_some());
         // The first to go is one that an earlier command has left unfinished, or else one of a shard that can spare it.
         shards.sort_by_key(|&shard| {
             let nodes = || status.shards[usize::from(shard)].nodes.iter();
-            (!nodes().any(|node| run.was_left_down(&node.id)), !nodes().all(|node| node.is_active()))
+            (
+                status.shards[usize::from(shard)].is_leaving,
+                !nodes().any(|node| run.was_left_down(&node.id)),
+                !nodes().all(|node| node.is_active()),
+            )
         });
         let is_skipped = !run.on(shards[0]).restart(1)?;
+        let at_once =
+            self.shards_at_once.unwrap_or_else(|| room_for_restarts(&status, run.cluster.config.replicas()));
         let queue = Mutex::new(shards.iter().skip(is_skipped.into()));
         let work = || {
             let mut shards = std::iter::from_fn(|| locked(&queue).next());
@@ -97,8 +118,7 @@ impl RollingRestart<'_> {
             result
         };
         let errors = thread::scope(|scope| {
-            let workers =
-                Vec::from_iter((0..self.shards_at_once.min(shards.len())).map(|_| scope.spawn(work)));
+            let workers = Vec::from_iter((0..at_once.min(shards.len())).map(|_| scope.spawn(work)));
             let join = |it: thread::ScopedJoinHandle<_>| {
                 it.join().unwrap_or_else(|it| std::panic::resume_unwind(it))
             };
@@ -127,6 +147,12 @@ impl Run<'_> {
         matches!(self.plan.target, Target::Local(local) if local.restart_note(id).exists() && local.pid(id).is_none())
     }
 
+    /// Whether any node of the cluster knows that this shard is leaving, or has been removed.
+    fn has_left(&self, shard: ShardId) -> bool {
+        let status = self.cluster.status(STATUS_TIMEOUT);
+        status.is_ok_and(|status| status.shards.get(shard.into()).is_none_or(|it| it.is_leaving))
+    }
+
     fn carry_on(&self) -> Result<(), Error> {
         if self.has_failed.load(Relaxed) || (self.plan.interrupted)() {
             Err(Error::Interrupted)
@@ -139,6 +165,30 @@ impl Run<'_> {
 impl ShardRun<'_> {
     /// Restarts up to `most` of the replicas that are left. Returns false if it has to skip them.
     fn restart(mut self, most: usize) -> Result<bool, Error> {
+        match self.restart_some(most) {
+            Ok(Ok(())) => return Ok(true),
+            Err(Error::Interrupted) => return Err(Error::Interrupted),
+            _ if self.is_leaving() || self.run.has_left(self.shard) => {
+                locked(&self.run.result).leaving.insert(self.shard)
+            }
+            Ok(Err(why)) => locked(&self.run.result).skipped.insert(why),
+            Err(error) => return Err(error),
+        };
+        Ok(false)
+    }
+
+    /// The nodes of such a shard say that they are stopping, and then end for good.
+    fn is_leaving(&self) -> bool {
+        let nodes = &self.run.cluster.config.shards[usize::from(self.shard)].nodes;
+        let mut lists = nodes.iter().filter_map(|node| Some(&self.watch.status(&node.id)?.shards)).peekable();
+        if lists.peek().is_none() {
+            return self.run.has_left(self.shard);
+        }
+        lists.any(|list| list.leaving.contains(&self.shard) || list.removed.contains(&self.shard))
+    }
+
+    /// The inner error says which were skipped, and why.
+    fn restart_some(&mut self, most: usize) -> Result<Result<(), String>, Error> {
         let Run { cluster, result, plan, .. } = self.run;
         let nodes = &cluster.config.shards[usize::from(self.shard)].nodes;
         for _ in 0..most {
@@ -150,8 +200,7 @@ impl ShardRun<'_> {
                 Ok(node) => node,
                 Err(why) => {
                     let ids = Vec::from_iter(left.iter().map(|node| node.id.as_str()));
-                    locked(result).skipped.insert(format!("{}: {why}", ids.join(", ")));
-                    return Ok(false);
+                    return Ok(Err(format!("{}: {why}", ids.join(", "))));
                 }
             };
             self.restart_node(node)?;
@@ -161,7 +210,7 @@ impl ShardRun<'_> {
             let version = self.watch.status(&node.id).map_or("", |status| &status.version);
             (plan.report)(format!("{} is back, with version {version} ({done} of {all}).", node.id));
         }
-        Ok(true)
+        Ok(Ok(()))
     }
 
     /// Waits for the shard's turn, and for one of these that may be stopped now. The leader comes last, so that it hands over once.
@@ -249,7 +298,7 @@ impl ShardRun<'_> {
             self.watch.see(replicas, self.run.began.elapsed().as_micros() as u64);
             self.run.carry_on()?;
             match check(self) {
-                Err(why) if began.elapsed() < timeout => {
+                Err(why) if began.elapsed() < timeout && !self.is_leaving() => {
                     if began.elapsed() > reports * REPORT_EVERY {
                         (self.run.plan.report)(format!("Waiting: {why}."));
                         reports += 1;

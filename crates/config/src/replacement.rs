@@ -23,6 +23,9 @@ pub struct ClaimRequest {
     /// From a healer: for how long the leader must have missed the old server. All other replicas must then be sound. It is zero if only an
     /// open claim's successor is exchanged.
     pub silent_for: Option<Duration>,
+    /// The other replicas that this healer has missed for as long. They need not be sound, if a majority is.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also_dead: Vec<u8>,
 }
 
 /// Tells a spare which node it is to be.

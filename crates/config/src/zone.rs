@@ -43,6 +43,25 @@ impl fmt::Display for Zone {
     }
 }
 
+impl Zone {
+    /// Whether it looks like a slip of the hand for `other`. Zones that really differ do so in a number, in their last letter, or by a word.
+    fn is_slip_for(&self, other: &Self) -> bool {
+        let only = |is_kept: fn(char) -> bool| [self, other].map(|it| it.0.replace(|c| !is_kept(c), ""));
+        let ([own, others], [own_digits, other_digits]) =
+            (only(char::is_alphanumeric), only(char::is_numeric));
+        // The letter of `rack-a`, `b-side` or `east1a`.
+        let labels = |zone: &Self| {
+            let words =
+                zone.0.split(|c: char| !c.is_alphabetic()).filter(|word| (1..=3).contains(&word.len()));
+            String::from_iter(words)
+        };
+        let stem = |name: &str| name.char_indices().last().map(|(at, _)| name[..at].to_owned());
+        let is_sibling =
+            own_digits != other_digits || labels(self) != labels(other) || stem(&own) == stem(&others);
+        own == others || (!is_sibling && strsim::osa_distance(&own, &others) == 1)
+    }
+}
+
 impl ShardConfig {
     /// The zone that a majority of its nodes share, if it has several nodes. Losing that zone would stop the shard.
     pub fn majority_zone(&self) -> Option<&Zone> {
@@ -52,6 +71,17 @@ impl ShardConfig {
 }
 
 impl Config {
+    /// Fails if no server is in `zone`, and one is in a zone of nearly that name. It would hide a majority in that one.
+    pub fn check_spelling(&self, zone: &Zone) -> Result<(), String> {
+        let known = || self.servers().flat_map(|(_, node)| &node.zone);
+        match known().find(|it| zone.is_slip_for(it)).filter(|_| known().all(|it| it != zone)) {
+            Some(meant) => {
+                Err(format!("no server is in zone {zone}; write {meant}, or a name that is less like it"))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// The servers with which a successor at `place` would put a majority of its shard in `zone`, or none if it would not.
     /// A learner counts too, as it may be promoted at any time.
     pub fn majority_with(&self, place: NodeId, zone: &Zone) -> Vec<&NodeConfig> {
@@ -60,5 +90,28 @@ impl Config {
         };
         let peers = BTreeMap::from_iter(self.servers().filter(is_there));
         if peers.len() >= self.replicas() / 2 { peers.into_values().collect() } else { Vec::new() }
+    }
+}
+
+#[test]
+fn a_slip_is_told_from_a_neighbouring_zone() {
+    let is_slip = |pair: &str| {
+        let (one, other) = pair.split_once('/').unwrap();
+        Zone(one.into()).is_slip_for(&Zone(other.into()))
+    };
+    for pair in ["wset/west", "noth/north", "easst/east", "us-east1a/us-east-1a", "us-esat-1a/us-east-1a"] {
+        assert!(is_slip(pair), "{pair}");
+    }
+    for pair in [
+        "a/b",
+        "east/west",
+        "east2/east",
+        "rack12/rack21",
+        "racka/rackb",
+        "a-side/b-side",
+        "us-east-1a/us-east-1d",
+        "fra/fsa",
+    ] {
+        assert!(!is_slip(pair), "{pair}");
     }
 }

@@ -115,6 +115,12 @@ pub struct NodeStatus {
     /// The peers that it has just failed to connect to. It tries only if it is asked to.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unreached: Vec<String>,
+    /// The shards that it needs, and whose leaders have been silent for longer than a failover takes.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub failed_shards: Vec<ShardId>,
+    /// To how many servers it has just connected, of the shard that a peer has asked about.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reached: Option<usize>,
     /// The slots whose rows its shard has yet to delete.
     pub leftovers: Vec<Leftovers>,
     /// Its work in the last half second.

@@ -84,10 +84,37 @@ impl<'a> Followed<'a> {
     }
 }
 
+/// Fails if the plan would fill a disk of some target, whose own clients would then be refused.
+fn check_room(plan: &[Transfer], status: &ClusterStatus) -> anyhow::Result<()> {
+    let nodes_of = |shard: ShardId| {
+        status.shards.get(shard.into()).into_iter().flat_map(|it| &it.nodes).flat_map(|it| &it.status)
+    };
+    for target in status.shards.iter().map(|shard| shard.id) {
+        let bytes_with = |from, to| {
+            plan.iter().filter(|it| (it.from, it.to) == (from, to)).map(|it| it.bytes).sum::<u64>()
+        };
+        // A plan counts rows before their compression.
+        let from = |source| {
+            bytes_with(source, target).min(nodes_of(source).map(|it| it.store_bytes).max().unwrap_or(0))
+        };
+        let needed = ByteSize(status.shards.iter().map(|source| from(source.id)).sum());
+        // A node that has not measured it yet reports 0.
+        if let Some(node) = nodes_of(target).find(|it| (1..needed.0).contains(&it.disk_free_bytes)) {
+            bail!(
+                "shard {target} would get up to {needed}, and {} has only {} free; add space or a shard, or choose slots with `skein move`",
+                node.id,
+                ByteSize(node.disk_free_bytes)
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Makes these moves, at once where they have no shard in common. Returns the bytes that were copied.
 pub fn carry_out(cluster: &mut RemoteCluster, mut plan: Vec<Transfer>, pace: Pace) -> anyhow::Result<u64> {
     let ((done, ends), mut busy, mut result) = (mpsc::channel(), Vec::new(), Ok(0));
     let cluster = &Followed::new(cluster);
+    check_room(&plan, &*cluster.status()?)?;
     std::thread::scope(|scope| {
         loop {
             let is_free = |it: &Transfer| !busy.contains(&it.from) && !busy.contains(&it.to);

@@ -99,7 +99,14 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
     }
     let config = Config::load(&args.config)?;
     crate::allocator::give_back_in_the_background(config.memory.as_u64())?;
-    match skein_server::run(config, &args.id, &args.data, security, args.seals.unwrap_or_default()) {
+    match skein_server::run(
+        config,
+        &args.config,
+        &args.id,
+        &args.data,
+        security,
+        args.seals.unwrap_or_default(),
+    ) {
         Err(Error::RestartAsked) if args.supervised => Ok(()),
         // Starting afresh in the same process needs no supervisor, and leaves nothing of the damaged state.
         Err(error) if error.needs_restart() || matches!(error, Error::RestartAsked) => {

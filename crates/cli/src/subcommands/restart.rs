@@ -21,9 +21,9 @@ pub struct Args {
     /// installed on their servers
     #[arg(long, value_name = "PATH")]
     binary: Option<PathBuf>,
-    /// The most shards that lack a replica at one time
-    #[arg(long, value_name = "N", default_value = "64")]
-    shards_at_once: NonZeroUsize,
+    /// The most shards that lack a replica at one time [default: one for every four cores of a machine]
+    #[arg(long, value_name = "N")]
+    shards_at_once: Option<NonZeroUsize>,
     /// How long one node may take to start and to catch up. After that no other is stopped
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = parse_duration)]
     timeout: Duration,
@@ -48,18 +48,21 @@ pub fn run(Args { target, binary, shards_at_once, timeout, force }: Args) -> any
     };
     let restart = RollingRestart {
         target: &target,
-        shards_at_once: shards_at_once.get(),
+        shards_at_once: shards_at_once.map(NonZeroUsize::get),
         timeout,
         force,
         interrupted: &|| interrupt.happened(),
         report: &|line| say_err!("{line}\n"),
     };
-    let Restarted { nodes, skipped } = match restart.run() {
+    let Restarted { nodes, skipped, leaving } = match restart.run() {
         Err(Error::Interrupted) => bail!("interrupted; the command can be run again"),
         result => result?,
     };
     let all = target.remote().config.servers().count().max(nodes.len());
     say!("Restarted {} of {all} nodes in {:.1} s.", nodes.len(), began.elapsed().as_secs_f64());
+    for shard in leaving {
+        say!("Shard {shard} was left alone, since it is being removed.");
+    }
     ensure!(
         skipped.is_empty(),
         "these nodes were not restarted:\n  {}\nSee `skein status`, and run this again. With --force a shard that has no \

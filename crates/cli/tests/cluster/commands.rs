@@ -174,6 +174,26 @@ fn status_waits_for_a_named_node_that_holds_back_only_clients() {
     assert!(child.wait().unwrap().success(), "{:?}", errors.lines().collect::<Vec<_>>());
 }
 
+/// A silent listener stands in for the port of a node that a crowd keeps closed.
+#[test]
+fn status_needs_no_answer_from_the_client_port_of_the_named_node() {
+    let cluster = Cluster::start(1);
+    let node = cluster.node("s0b").clone();
+    let [client, http] =
+        [&node.client, &node.http].map(|it| TcpListener::bind(("127.0.0.2", it.port)).unwrap());
+    thread::spawn(move || {
+        for outer in http.incoming().flatten().take(2) {
+            let inner = TcpStream::connect(node.http.to_string()).unwrap();
+            for (mut from, mut to) in
+                [(outer.try_clone().unwrap(), inner.try_clone().unwrap()), (inner, outer)]
+            {
+                thread::spawn(move || std::io::copy(&mut from, &mut to));
+            }
+        }
+    });
+    succeeds(Command::new(SKEIN).args(["status", "--connect", &client.local_addr().unwrap().to_string()]));
+}
+
 #[test]
 fn status_does_not_wait_for_a_named_node_that_has_hung() {
     let cluster = Cluster::start(1);

@@ -52,6 +52,48 @@ fn a_shard_that_is_down_leaves_the_other_shards_nodes_ready() {
     }
 }
 
+/// Asks node `id` for a key of shard 1 until it is not ready, and then until it hangs up.
+fn wait_until_isolated(cluster: &Cluster, id: &str) {
+    let get = format!("GET {}", cluster.key(1, "seat"));
+    eventually("it to give up its clients", || {
+        cluster.connect(id).call(&get).ok();
+        cluster.get(id, "/health").1.contains("cannot reach shard 1")
+    });
+    let mut client = cluster.connect(id);
+    eventually("a client to be disconnected", || client.call(&get).is_err());
+}
+
+#[test]
+fn a_node_that_reaches_only_its_own_shard_is_not_ready_unless_its_peers_do_no_better() {
+    let cluster = Cluster::start(2);
+    cluster.fault(Fault::CutCrossShard, "s0c");
+    wait_until_isolated(&cluster, "s0c");
+    cluster.fault(Fault::Heal, "s0c");
+    wait_for_health(&cluster, "s0c", 200);
+
+    cluster.fault(Fault::CutCrossShard, "s0c");
+    wait_until_isolated(&cluster, "s0c");
+    ["s0a", "s0b"].into_iter().for_each(|id| cluster.fault(Fault::CutCrossShard, id));
+    wait_for_health(&cluster, "s0c", 200);
+}
+
+#[test]
+fn a_follower_that_cannot_dial_is_not_ready() {
+    let cluster = Cluster::start_like(Spec { rollback_tolerance: Some(0), ..Spec::default() }, 2);
+    cluster.fault(Fault::Kill, "s0c");
+    let closed = Ports::reserve(2).unwrap();
+    let others = cluster.local.config().nodes().map(|(_, node)| node).filter(|node| node.id != "s0c");
+    let mut text = std::fs::read_to_string(cluster.local.config_path()).unwrap();
+    for (node, port) in others.zip(closed.first()..) {
+        text = text.replace(&format!("\"{}\"", node.peer), &format!("\"127.0.0.1:{port}\""));
+    }
+    std::fs::write(cluster.scratch.path().join("s0c.toml"), text).unwrap();
+    let mut node = skein_in(cluster.scratch.path(), "node --config s0c.toml --id s0c --data");
+    let _node = Server(node.arg(cluster.local.data_dir("s0c")).spawn().unwrap());
+    cluster.wait_until(ClusterStatus::is_healthy);
+    wait_until_isolated(&cluster, "s0c");
+}
+
 #[test]
 fn a_node_that_is_cut_off_disconnects_the_clients_that_it_fails_and_no_others() {
     let cluster = Cluster::start(1);

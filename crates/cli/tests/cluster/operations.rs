@@ -247,3 +247,14 @@ fn a_node_logs_a_hangup_and_carries_on() {
     }
     assert_eq!(cluster.local.pid("s0a"), Some(pid));
 }
+
+/// One request to a paused node may take a minute.
+#[test]
+fn removing_a_shard_does_not_wait_for_paused_nodes() {
+    let cluster = Cluster::start(2);
+    ["s0c", "s1c"].into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
+    let mut removal =
+        crate::deployment::Server(skein(cluster.local.dir(), "remove-shard 1").spawn().unwrap());
+    eventually("its end", || removal.0.try_wait().unwrap().is_some());
+    assert!(removal.0.wait().unwrap().success());
+}

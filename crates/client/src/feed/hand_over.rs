@@ -1,15 +1,20 @@
 //! Saving the changes of a shard that is being removed.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use hyper::{Method, StatusCode};
 use skein_changes::Head;
 use skein_data::ShardId;
+use tokio::time::timeout;
 
 use super::error::FeedError;
 use super::request::{Miss, START_TIMEOUT, call};
 use super::source::Source;
+
+/// A replica that takes this much longer to answer than its peers counts as down.
+const STRAGGLER: Duration = Duration::from_secs(3);
 
 /// Keeps the reason of a failure that another node may make up for.
 fn bear<T>(result: Result<T, Miss>, reason: &mut String) -> Result<Option<T>, FeedError> {
@@ -40,10 +45,16 @@ impl Source {
     /// Those of these nodes that are up, and at least one.
     async fn answering<'a>(&self, addresses: &'a [String]) -> Result<Vec<&'a str>, FeedError> {
         let (mut up, mut reason) = (Vec::new(), "no node is known".to_owned());
-        for address in addresses {
-            let answer = self.ask(address, Method::GET, "/changes", Bytes::new()).await;
-            up.extend(bear(answer, &mut reason)?.map(|_| address.as_str()));
+        let ask = |address: &'a String| async move {
+            self.ask(address, Method::GET, "/changes", Bytes::new()).await.map(|_| address.as_str())
+        };
+        let mut answers = FuturesUnordered::from_iter(addresses.iter().map(ask));
+        while let Ok(Some(answer)) =
+            timeout(if up.is_empty() { Duration::MAX } else { STRAGGLER }, answers.next()).await
+        {
+            up.extend(bear(answer, &mut reason)?);
         }
+        up.sort_by_key(|it| addresses.iter().position(|address| address == it));
         if up.is_empty() { Err(FeedError::Unreachable(reason)) } else { Ok(up) }
     }
 

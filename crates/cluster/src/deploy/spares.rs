@@ -41,7 +41,8 @@ impl Spare {
                 (None, None) if has_zones => {
                     return Err(row.mistake("the cluster has zones, so give this host's after its name"));
                 }
-                (None, _) => {}
+                (None, Some(given)) => config.check_spelling(given).map_err(|why| row.mistake(why))?,
+                (None, None) => {}
             }
             if config.one_machine && !spare.address().listen_on().ip().is_loopback() {
                 return Err(

@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use hyper::Method;
 use skein_config::{Address, Assignment, ClaimRequest, NodeConfig};
-use skein_data::Succession;
+use skein_data::{Level, Succession};
 use skein_protocol::NodeId;
 use skein_trust::KeyFiles;
 
-use super::{ClusterStatus, RemoteCluster, ShardStatus, TIMEOUT, http};
+use super::{ClusterStatus, NodeReport, RemoteCluster, ShardStatus, TIMEOUT, http};
 use crate::Error;
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -20,6 +20,21 @@ impl ShardStatus {
     pub fn succession(&self) -> Succession {
         let all = self.nodes.iter().flat_map(|node| &node.status).map(|status| &status.succession);
         all.max_by_key(|succession| succession.version).cloned().unwrap_or_default()
+    }
+
+    /// The replicas that do not answer.
+    pub fn down(&self) -> impl Iterator<Item = (u8, &NodeReport)> {
+        (0..).zip(&self.nodes).filter(|(_, node)| node.role.is_none())
+    }
+
+    /// The place and the successor of a healer's claim that can be withdrawn, because the old server is back. Below level 3 a spare may run
+    /// a program that would start all the same.
+    pub fn needless_claim(&self) -> Option<(NodeId, NodeConfig)> {
+        let (place, server) =
+            self.claimed().filter(|_| self.succession().claim.is_some_and(|it| it.is_of_healer))?;
+        let old =
+            self.nodes.get(usize::from(place.replica)).filter(|it| it.is_active() && it.id != server.id)?;
+        (old.status.as_ref()?.levels.active >= Level::THIRD).then_some((place, server))
     }
 
     /// The place and the successor of its open claim.
@@ -55,11 +70,16 @@ impl RemoteCluster {
             replica: place.replica,
             server: server.clone(),
             silent_for,
+            also_dead: checked.shards[shard]
+                .down()
+                .map(|(replica, _)| replica)
+                .filter(|&it| it != place.replica)
+                .collect(),
         };
         self.tell_leader(checked, place, "/claim", &request)
     }
 
-    /// Closes the claim of a learner that has been cancelled, if there is one.
+    /// Closes the claim of a learner that has been cancelled, if there is one, or a [needless](ShardStatus::needless_claim) one.
     pub fn withdraw_claim(
         &self,
         status: &ClusterStatus,

@@ -48,7 +48,7 @@ pub(crate) struct Frontends {
     pub(super) newcomers: Newcomers,
     is_cut_off: watch::Sender<bool>,
     /// What the frontends were last told by [`Self::set_failed`].
-    failed: Mutex<Vec<ShardId>>,
+    failed: watch::Sender<Vec<ShardId>>,
     pub(super) memory: Arc<ClientMemory>,
     slow_scripts: SlowScripts,
     surveying: tokio::sync::Mutex<()>,
@@ -66,7 +66,7 @@ impl Frontends {
             connection_count: Arc::default(),
             newcomers: Newcomers::default(),
             is_cut_off: watch::Sender::new(false),
-            failed: Mutex::default(),
+            failed: watch::Sender::default(),
             surveying: Default::default(),
             memory: ClientMemory::new(memory_bytes),
             slow_scripts: SlowScripts::new(memory_bytes),
@@ -197,11 +197,14 @@ impl Frontends {
 
     /// Says which shards have [failed](skein_protocol::Replica::failed_shards).
     pub fn set_failed(&self, shards: Vec<ShardId>) {
-        let mut told = self.failed.lock();
-        if *told != shards {
+        if *self.failed.borrow() != shards {
             self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Failed(shards.clone())));
-            *told = shards;
+            self.failed.send_replace(shards);
         }
+    }
+
+    pub fn watch_failed(&self) -> watch::Receiver<Vec<ShardId>> {
+        self.failed.subscribe()
     }
 
     /// Says who owns the slots now. Replies that are passed on later find the new map in place.

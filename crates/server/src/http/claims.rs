@@ -51,18 +51,21 @@ pub(super) async fn open(
     let place = NodeId { replica: request.replica, ..node.membership.me };
     check_members(&node.membership.current(), place, &request).map_err(refused)?;
     if let Some(silent_for) = request.silent_for {
-        check_health(&node, place, silent_for).await.map_err(refused)?;
+        check_health(&node, place, &request.also_dead, silent_for).await.map_err(refused)?;
     }
     succession::commit(&node, next).await.then_some(()).ok_or(later("the claim has not committed"))
 }
 
-/// Closes the claim of a learner that has been cancelled. That is safe, because a learner never promotes itself.
+/// Closes the claim of a successor that has not started. A learner never promotes itself, and a spare's node asks first.
 pub(super) async fn withdraw(
     State(node): State<Arc<Observer>>,
     Path(generation): Path<Generation>,
 ) -> Result<(), Failure> {
     let current = succession::current(&node);
     let is_other = current.claim.as_ref().is_none_or(|claim| claim.generation != generation);
+    if !is_other && node.membership.current().nodes().any(|(_, member)| member.generation == generation) {
+        return Err((StatusCode::CONFLICT, "its successor has just taken the place".to_owned()));
+    }
     (is_other || succession::commit(&node, current.next(None)).await)
         .then_some(())
         .ok_or(later("the change has not committed"))
@@ -89,7 +92,12 @@ fn check_members(config: &Config, place: NodeId, request: &ClaimRequest) -> Resu
 }
 
 /// Fails unless the server at `place` has been dead for so long, and the shard can do without its disk.
-async fn check_health(node: &Arc<Observer>, place: NodeId, silent_for: Duration) -> Result<(), String> {
+async fn check_health(
+    node: &Arc<Observer>,
+    place: NodeId,
+    also_dead: &[u8],
+    silent_for: Duration,
+) -> Result<(), String> {
     let name = |place| node.membership.config_of(place).id;
     let followers = stuck::inspect(node, u64::MAX).await.unwrap_or_default().followers;
     let lag_of = |place| followers.iter().find(|lag| lag.node == place);
@@ -102,7 +110,9 @@ async fn check_health(node: &Arc<Observer>, place: NodeId, silent_for: Duration)
     }
     let origin = node.status().origin;
     for other in (0..node.membership.config.replicas() as u8).map(|replica| NodeId { replica, ..place }) {
-        if other == place {
+        let is_dead =
+            also_dead.contains(&other.replica) && also_dead.len() < node.membership.config.replicas() / 2;
+        if other == place || is_dead {
             continue;
         }
         let acks = lag_of(other)

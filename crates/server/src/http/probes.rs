@@ -1,6 +1,6 @@
 //! The checks for load balancers and service managers. None needs a password.
 //!
-//! Readiness depends only on the node and on its own shard. So a shard that is down takes only its own nodes out of a load
+//! Readiness depends only on the node, its network and its own shard. So a shard that is down takes only its own nodes out of a load
 //! balancer, and the others keep serving the rest of the keys.
 
 use std::sync::Arc;
@@ -41,7 +41,10 @@ pub(super) async fn readiness(State(node): State<Arc<Observer>>, uri: Uri) -> (S
         Some(Status { is_cut_off: true, .. }) => {
             "it has no leader: it is cut off, or its shard is down".to_owned()
         }
-        Some(_) => return (StatusCode::OK, "ok\n".to_owned()),
+        Some(_) => match *node.stats.isolated_from.lock() {
+            Some(shard) => format!("it cannot reach shard {shard}"),
+            None => return (StatusCode::OK, "ok\n".to_owned()),
+        },
     };
     let may_drain = uri.query() == Some(DRAIN_QUERY) && !is_stalled;
     (if may_drain { StatusCode::NOT_FOUND } else { StatusCode::SERVICE_UNAVAILABLE }, problem + "\n")

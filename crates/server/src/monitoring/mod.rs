@@ -5,6 +5,7 @@
 //! into the node's status, and the dashboard's [`overview`] collects the status of every node.
 
 pub(crate) mod files;
+pub(crate) mod isolation;
 pub(crate) mod monitor;
 mod observer;
 pub(crate) mod overview;

@@ -55,6 +55,7 @@ pub(crate) async fn run(node: Arc<Observer>, files: FileWatch) {
         successors: Default::default(),
         last,
     };
+    tokio::spawn(super::isolation::watch(node.clone()));
     let (mut inspection, mut closing) = (Inspection::default(), None::<tokio::task::JoinHandle<()>>);
     loop {
         let mut answer = stuck::inspect(&node, STUCK_US + 12 * node.stats.round_trip_us());
@@ -200,6 +201,12 @@ fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     }
     if let Some(warning) = succession::warning(node).filter(|_| node.stats.leads.load(Relaxed)) {
         note("successor_awaited", warning);
+    }
+    if let Some(shard) = node.stats.isolated_from.lock().filter(|_| report.has_leader) {
+        note(
+            "isolated",
+            format!("is not ready, since it alone cannot reach shard {shard}; check its network"),
+        );
     }
     if report.stuck_count > 0 {
         let (count, oldest_s) = (report.stuck_count, report.oldest_stuck_us / 1_000_000);

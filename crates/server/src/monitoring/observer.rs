@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use skein_config::Origin;
-use skein_data::SlotMap;
+use skein_data::{ShardId, SlotMap};
 use skein_disk::DiskState;
 use skein_monitoring::warnings::Warning;
 use skein_protocol::{Mark, NodeId, Stall, Waiting};
@@ -69,13 +69,28 @@ impl Observer {
         let (status, me) = (self.status(), self.membership.me);
         let replicas = (0..self.membership.config.replicas() as u8).map(|replica| NodeId { replica, ..me });
         let tries = replicas.filter(|&peer| peer != me).map(|peer| async move {
-            let opened = timeout(Self::LINK_TIMEOUT, self.connector.open(peer, Purpose::Ping)).await;
-            (!matches!(opened, Ok(Ok(_)))).then(|| self.membership.config_of(peer).id)
+            (!self.reaches(peer).await).then(|| self.membership.config_of(peer).id)
         });
         NodeStatus {
             unreached: join_all(Vec::from_iter(tries)).await.into_iter().flatten().collect(),
             ..status
         }
+    }
+
+    async fn reaches(&self, other: NodeId) -> bool {
+        self.membership.contains(other)
+            && !self.connector.is_cut_from(other)
+            && matches!(
+                timeout(Self::LINK_TIMEOUT, self.connector.open(other, Purpose::Ping)).await,
+                Ok(Ok(_))
+            )
+    }
+
+    /// To how many servers of another shard it can connect.
+    pub async fn count_reached(&self, shard: ShardId) -> usize {
+        let replicas = 0..self.membership.config.replicas() as u8;
+        let tries = Vec::from_iter(replicas.map(|replica| self.reaches(NodeId { shard, replica })));
+        join_all(tries).await.into_iter().filter(|&is_reached| is_reached).count()
     }
 
     /// The node's current status, with all moves that are in its log.
@@ -101,6 +116,7 @@ impl Observer {
             followers: report.followers,
             former_successors: report.former_successors,
             warnings: report.warnings,
+            failed_shards: self.frontends.watch_failed().borrow().clone(),
             cluster: self.membership.config.cluster,
             id: self.membership.own().id.clone(),
             shard: self.membership.me.shard,

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde_json::{Value, json};
+use skein_data::ShardId;
 use skein_protocol::{NodeId, Role};
 use skein_trust::{Pass, Stream};
 use tokio::io::AsyncReadExt;
@@ -89,17 +90,41 @@ async fn follow(node: Arc<Observer>, overview: Arc<Overview>, other: NodeId) {
     }
 }
 
-/// What a status is asked for, as one byte.
-#[derive(Clone, Copy, PartialEq)]
+/// What a status is asked for.
+#[derive(Clone, Copy)]
 pub(crate) enum Question {
     Plain,
     /// See [`Observer::status_with_links`]. Earlier releases answer it like the other.
     WithLinks,
+    /// See [`Observer::count_reached`]. It needs level 3.
+    Reach(ShardId),
 }
 
 impl Question {
     async fn put_to(self, node: &Observer) -> NodeStatus {
-        if self == Self::WithLinks { node.status_with_links().await } else { node.status() }
+        match self {
+            Self::Plain => node.status(),
+            Self::WithLinks => node.status_with_links().await,
+            Self::Reach(shard) => {
+                NodeStatus { reached: Some(node.count_reached(shard).await), ..node.status().brief() }
+            }
+        }
+    }
+
+    fn encode(self) -> Vec<u8> {
+        match self {
+            Self::Plain => vec![0],
+            Self::WithLinks => vec![1],
+            Self::Reach(shard) => [&[2][..], &shard.to_be_bytes()].concat(),
+        }
+    }
+
+    async fn read(stream: &mut Stream) -> io::Result<Self> {
+        Ok(match stream.read_u8().await? {
+            1 => Self::WithLinks,
+            2 => Self::Reach(stream.read_u16().await?),
+            _ => Self::Plain,
+        })
     }
 }
 
@@ -126,7 +151,7 @@ pub(crate) async fn ask_for(
         None => node.connector.open(other, Purpose::Status).await?,
     };
     node.connector.pass(other, &stream)?;
-    length_prefix::send(&mut stream, &[question as u8]).await?;
+    length_prefix::send(&mut stream, &question.encode()).await?;
     let status: NodeStatus = serde_json::from_slice(&length_prefix::read_frame(&mut stream).await?)?;
     if status.id != node.membership.config_of(other).id {
         return Err(io::Error::other("it has been replaced"));
@@ -135,11 +160,10 @@ pub(crate) async fn ask_for(
     Ok(status)
 }
 
-/// The polled node's side: answers each byte with this node's status.
+/// The polled node's side: answers each question with this node's status.
 pub(crate) async fn answer(node: Arc<Observer>, pass: Pass, mut stream: Stream) -> io::Result<()> {
     loop {
-        let byte = timeout(2 * LINGER, stream.read_u8()).await??;
-        let question = if byte == Question::WithLinks as u8 { Question::WithLinks } else { Question::Plain };
+        let question = timeout(2 * LINGER, Question::read(&mut stream)).await??;
         pass.check()?;
         let frame = length_prefix::frame(&serde_json::to_vec(&question.put_to(&node).await)?);
         timeout(2 * LINGER, length_prefix::send(&mut stream, &frame)).await??;

@@ -7,6 +7,7 @@ use std::io;
 use std::time::Duration;
 
 use skein_config::{Address, Config, NodeConfig};
+use skein_data::Replacement;
 use skein_trust::{Keys, Stream};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -21,14 +22,20 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The config includes the successor that this node's shard has a claim for, and so that can find itself there.
 pub(super) async fn answer(stream: &mut Stream, membership: &Membership, stats: &Stats) -> io::Result<()> {
-    let (mut config, claim) =
-        (Config::clone(&membership.current()), stats.loop_stats.lock().shard_state.succession.claim.clone());
+    let (mut config, claim) = (Config::clone(&membership.current()), open_claim(stats));
     if let Some((place, server)) =
         claim.and_then(|claim| NodeConfig::of_claim(membership.me.shard, &claim).ok())
     {
         config.learn_successor(place, &server);
     }
     send(stream, &[line(b""), frame(&serde_json::to_vec(&config)?)].concat()).await
+}
+
+/// A replica that is out of touch may have one that has been withdrawn.
+fn open_claim(stats: &Stats) -> Option<Replacement> {
+    let stats = stats.loop_stats.lock();
+    stats.status.as_ref().filter(|it| it.waiting.is_none() && it.stall.is_none() && !it.is_cut_off)?;
+    stats.shard_state.succession.claim.clone()
 }
 
 /// Asks the node at `peer`, whose certificate names `host`.

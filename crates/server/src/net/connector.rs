@@ -6,8 +6,8 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -110,6 +110,7 @@ pub(crate) struct Connector {
     stats: Arc<Stats>,
     shutdown: Shutdown,
     partition: AtomicU8,
+    is_hidden: AtomicBool,
     learner: CurrentLearner,
 }
 
@@ -133,6 +134,7 @@ impl Connector {
             stats,
             shutdown,
             partition,
+            is_hidden: false.into(),
             learner: CurrentLearner::default(),
         }
     }
@@ -142,6 +144,15 @@ impl Connector {
         if self.is_cut() {
             tracing::info!("cut off by an injected fault");
         }
+    }
+
+    /// A hidden node dials nobody, since a handshake tells of it. That ends if it is dialled.
+    pub fn set_hidden(&self, is_hidden: bool) {
+        self.is_hidden.store(is_hidden, Relaxed);
+    }
+
+    pub fn is_hidden(&self) -> bool {
+        self.is_hidden.load(Relaxed)
     }
 
     pub fn is_cut(&self) -> bool {
@@ -173,6 +184,7 @@ impl Connector {
     /// [`ErrorKind::PermissionDenied`] means that one of the two turned the other away.
     pub async fn open(self: &Arc<Self>, to: NodeId, purpose: Purpose) -> io::Result<Stream> {
         let wanted = match purpose {
+            _ if self.is_hidden() && to != self.membership.me => return Err(ErrorKind::NotConnected.into()),
             _ if to != self.membership.me => self.membership.config_of(to),
             Purpose::Ping => self.membership.own().clone(),
             _ => self.membership.predecessor().ok_or(ErrorKind::NotConnected)?.clone(),
@@ -388,6 +400,10 @@ impl Connector {
         successors: &[u8],
         mut stream: Stream,
     ) -> io::Result<(Hello, Stream)> {
+        if self.is_hidden() && hello.generations.1 != self.membership.own().generation {
+            return Err(ErrorKind::NotConnected.into());
+        }
+        self.set_hidden(false);
         // A replaced server is no longer trusted, and must not be able to name successors.
         let mut is_bound = true;
         if !self.is_replaced(&hello) {

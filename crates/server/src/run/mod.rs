@@ -1,5 +1,6 @@
 //! Starting and stopping a node.
 
+mod first_start;
 mod joining;
 mod ports;
 mod reload;
@@ -46,20 +47,34 @@ const BLOCKING_THREADS: usize = 32;
 /// Runs the node `id` on the folder `data`, until it gets SIGTERM or SIGINT or cannot go on. The process must end
 /// when this returns: the node's threads stop where they are, as in a crash, which it is built to survive.
 ///
-/// It makes `data` the process's working directory.
-pub fn run(config: Config, id: &str, data: &Path, security: Security, seals: Seals) -> Result<(), Error> {
-    let seals = seals.checked()?;
+/// It makes `data` the process's working directory. `config` was read from `config_path`.
+pub fn run(
+    config: Config,
+    config_path: &Path,
+    id: &str,
+    data: &Path,
+    security: Security,
+    seals: Seals,
+) -> Result<(), Error> {
+    let (seals, was_spare) = (seals.checked()?, spare::has_become(config_path, config.find(id)?.1));
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(BLOCKING_THREADS)
         .build()?;
-    let result = runtime.block_on(serve(config, id, data, security, seals));
+    let result = runtime.block_on(serve(config, id, data, security, seals, was_spare));
     // Threads that still run would panic if they found it shut down.
     std::mem::forget(runtime);
     result
 }
 
-async fn serve(config: Config, id: &str, data: &Path, security: Security, seals: Seals) -> Result<(), Error> {
+async fn serve(
+    config: Config,
+    id: &str,
+    data: &Path,
+    security: Security,
+    seals: Seals,
+    was_spare: bool,
+) -> Result<(), Error> {
     let (me, own) = config.find(id)?;
     let hangups = reload::catch_hangups()?;
     let keys = security.keys(&config, me, own)?.map(Arc::new);
@@ -113,6 +128,7 @@ async fn serve(config: Config, id: &str, data: &Path, security: Security, seals:
     });
     host.state.keep_changes_ms.store(config.keep_changes.as_millis() as u64, Relaxed);
     tokio::spawn(reload::on_hangups(observer.clone(), hangups));
+    was_spare.then(|| first_start::hide_until_wanted(observer.clone()));
     // Loading can take long, and a liveness probe must be answered meanwhile.
     tokio::spawn(http::serve(observer.clone(), security, keys.clone(), http));
 

@@ -6,12 +6,13 @@
 //! ```text
 //! spare-PORT.json    what it has accepted, until that is installed
 //! spare-PORT.id      the node that it has become
+//! ID.was-spare       tells that node to check its claim at its first start
 //! cluster.toml       as on any server
 //! keys/
 //! ```
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use axum::http::StatusCode;
 use axum::middleware::from_fn;
 use axum::routing::get;
 use axum::{Json, Router};
-use skein_config::{Address, Assignment, Config};
+use skein_config::{Address, Assignment, Config, NodeConfig};
 use skein_trust::{Keys, write_secret};
 use tokio::sync::{Mutex, Notify};
 
@@ -74,6 +75,7 @@ impl Spare {
                     .map_err(|cause| Error::OperatorFile { path: pending.clone(), cause: cause.into() })?;
             keys.iter().try_for_each(|keys| keys.write(&spare.dir.join("keys"), &id))?;
             joining::keep(&spare.config_path(), &id, &config)?;
+            write_secret(&spare.dir.join(marker_of(&id)), "")?;
             write_secret(&done, &id)?;
         }
         // It is gone already unless this start has installed it.
@@ -121,6 +123,15 @@ impl Spare {
             Security::Insecure => Ok(None),
         }
     }
+}
+
+/// Whether this node began as a spare.
+pub(super) fn has_become(config_path: &Path, node: &NodeConfig) -> bool {
+    config_path.with_file_name(marker_of(&node.id)).exists()
+}
+
+fn marker_of(id: &str) -> String {
+    format!("{id}.was-spare")
 }
 
 async fn serve(spare: Arc<Spare>) -> Result<(), Error> {

@@ -21,6 +21,8 @@ pub(crate) struct Stats {
     pub leads: AtomicBool,
     /// Its shard is leaving, and it serves no client any more.
     pub has_closed_clients: AtomicBool,
+    /// A shard that is out of reach only from here.
+    pub isolated_from: Mutex<Option<skein_data::ShardId>>,
     /// How many committed blocks the slowest responsive follower has not acked, as the monitor last saw it.
     pub follower_lag_blocks: AtomicU64,
     pub commands_per_s: AtomicU64,

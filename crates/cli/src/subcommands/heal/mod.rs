@@ -84,6 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let (interrupt, pause) = (Interrupt::catch()?, (healer.args.after / 10).clamp(PAUSE.0, PAUSE.1));
     let after = humantime::format_duration(healer.args.after);
+    healer.view.find_cluster(&interrupt)?;
     healer.notes.event(&format!("Replacing any server that stays dead for {after}."));
     while !interrupt.happened() {
         let problem = healer.round().err().map(|error| format!("{error:#}"));

@@ -35,11 +35,18 @@ impl Round<'_> {
     pub fn tend(&mut self, shard: &ShardStatus, notes: &Notes) -> anyhow::Result<Option<String>> {
         if let Some((place, server)) = shard.claimed() {
             let state = self.finish(shard, place, &server, notes);
+            if state.is_err()
+                && let Some(claim) = shard.needless_claim().filter(|_| self.has_died(place, &server))
+            {
+                let news = self.view.cluster.give_up_spare(self.dir, self.status, &claim)?;
+                notes.event(&format!("shard {}: {news}", shard.id));
+                return Ok(None);
+            }
             return state
                 .map(Some)
                 .with_context(|| format!("{} at {} has yet to take its place", server.id, server.client));
         }
-        let down = (0..).zip(&shard.nodes).filter(|(_, node)| node.role.is_none() && !shard.is_leaving);
+        let down = shard.down().filter(|_| !shard.is_leaving);
         let Some((replica, dead)) = down.max_by_key(|(_, node)| self.view.missed_for(&node.id) >= self.after)
         else {
             return Ok(None);
@@ -56,6 +63,18 @@ impl Round<'_> {
         let state = begin().with_context(|| format!("{} stays silent, and is not replaced yet", dead.id))?;
         self.open_claims += 1;
         Ok(Some(state))
+    }
+
+    /// Whether the spare that was to be `server` has long been gone. A local cluster has none, and lists a successor before it starts.
+    fn has_died(&self, place: NodeId, server: &NodeConfig) -> bool {
+        self.local.is_none()
+            && self.planned.node(place) == server
+            && self.view.missed_for(&server.id) >= self.after.max(TIME_TO_START)
+            && self
+                .view
+                .cluster
+                .probe_spares(std::slice::from_ref(&server.client))
+                .is_ok_and(|it| it[0].is_err())
     }
 
     /// Carries on with an open claim, whoever has made it.
@@ -78,7 +97,7 @@ impl Round<'_> {
         let is_ours = is_listed && shard.succession().claim.is_some_and(|claim| claim.is_of_healer);
         let has_lost_spare = live.nodes().any(|(at, node)| at != place && node.client == server.client);
         if has_lost_spare || self.view.missed_for(&server.id) >= self.after.max(TIME_TO_START) {
-            // A claim never expires, so it must be seen through even if the old server is back.
+            // Another spare sees it through even if the old server is back.
             let silent_for = if is_ours && !has_started { Duration::ZERO } else { self.after };
             let replaced = self
                 .limits
@@ -104,10 +123,13 @@ impl Round<'_> {
     fn check_others(&self, shard: &ShardStatus, place: NodeId) -> anyhow::Result<()> {
         let leader = shard.leader().and_then(|leader| leader.status.as_ref());
         let leader = leader.context("no leader of its shard answers; see `skein status`")?;
+        let others_down = shard.down().filter(|&(replica, _)| replica != place.replica).count();
         for (replica, node) in (0..).zip(&shard.nodes) {
+            let can_be_missed =
+                others_down < shard.nodes.len() / 2 && self.view.missed_for(&node.id) >= self.after;
             let is_sound = |status: &NodeStatus| status.is_sound() && status.origin == leader.origin;
             ensure!(
-                replica == place.replica || node.status.as_ref().is_some_and(is_sound),
+                replica == place.replica || can_be_missed || node.status.as_ref().is_some_and(is_sound),
                 "{} is not sound either; see `skein status`",
                 node.id
             );

@@ -6,8 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use skein_cluster::{CONFIG_FILE, ClusterStatus, Config, NodeConfig, RemoteCluster, record_successors};
+use skein_terminal::interrupt::Interrupt;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// For nodes that start together with the healer.
+const FIRST_ANSWER: Duration = Duration::from_secs(5);
 
 pub struct View {
     /// Its config has the servers that the nodes know of. A folder may also have successors that have never started.
@@ -24,6 +28,19 @@ impl View {
             cluster: RemoteCluster { config, ..cluster },
             former_successors: HashMap::new(),
             missed_since: HashMap::new(),
+        }
+    }
+
+    /// Fails if no node answers at the start, when the likely cause is a wrong folder, user or network. Later that is an outage to wait out.
+    pub fn find_cluster(&mut self, interrupt: &Interrupt) -> anyhow::Result<()> {
+        let began = Instant::now();
+        loop {
+            match self.refresh() {
+                Err(_) if began.elapsed() < FIRST_ANSWER && !interrupt.happened() => {
+                    std::thread::sleep(TIMEOUT / 10)
+                }
+                result => return result.map(drop),
+            }
         }
     }
 

@@ -100,6 +100,7 @@ pub fn check_before_resuming(status: &ClusterStatus, place: NodeId) -> anyhow::R
 /// nothing worse.
 pub fn check_zone(config: &Config, place: NodeId, zone: Option<&Zone>) -> anyhow::Result<()> {
     let Some(zone) = zone.filter(|_| zone != config.node(place).zone.as_ref()) else { return Ok(()) };
+    config.check_spelling(zone).map_err(anyhow::Error::msg)?;
     let peers = Vec::from_iter(config.majority_with(place, zone).iter().map(|peer| peer.id.as_str()));
     ensure!(
         peers.is_empty(),

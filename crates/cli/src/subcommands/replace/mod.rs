@@ -45,7 +45,7 @@ pub struct Args {
     /// Return once the learner has caught up, without promoting it
     #[arg(long, conflicts_with = "now")]
     no_promote: bool,
-    /// Cancel a replacement whose learner has not been promoted
+    /// Cancel a replacement whose learner has not been promoted, or whose spare has died while the node has come back
     #[arg(long, conflicts_with_all = ["host", "zone", "port", "no_promote", "now", "force"])]
     cancel: bool,
     /// Do not wait for a copy from the old server. The shard has one replica fewer until the successor has caught up
@@ -96,7 +96,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             Ok(cluster.withdraw_claim(&status, place, learner)?)
         }
-        None if args.cancel => bail!("{} has no learner, so there is nothing to cancel", args.node),
+        None if args.cancel => {
+            let claim = status.shards.get(place.shard.into()).and_then(|shard| shard.needless_claim());
+            let Some(claim) = claim.filter(|(at, _)| *at == place && !LocalCluster::is_in(&args.dir)) else {
+                bail!("{} has no learner, so there is nothing to cancel", args.node)
+            };
+            say!("{}.", cluster.give_up_spare(Some(&args.dir), &status, &claim)?);
+            Ok(())
+        }
         Some(_) if !names_server => finish(&args, place),
         _ => match add(&args, place)? {
             Start::AsLearner if LocalCluster::is_in(&args.dir) => finish(&args, place),

@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use skein_client::Client;
-use skein_cluster::{ClusterStatus, Fault, LocalCluster, Spec};
+use skein_cluster::{ClusterStatus, Fault, Host, LocalCluster, Spec, Start, add_successor};
 
 use crate::deployment::Server;
 use crate::harness::{Cluster, SKEIN, commit_on, eventually, fails_saying, ok, skein, succeeds, text};
 
 struct Healer {
-    _process: Server,
+    process: Server,
     log: PathBuf,
 }
 
@@ -23,7 +23,7 @@ impl Healer {
         let [list, log] = ["spares", "healer"].map(|name| dir.join(format!("{name}-{}", fastrand::u64(..))));
         fs::write(&list, spares).unwrap();
         command.args(["--after", "1s", "--spares"]).arg(list).stderr(File::create(&log).unwrap());
-        Self { _process: Server(command.spawn().unwrap()), log }
+        Self { process: Server(command.spawn().unwrap()), log }
     }
 
     fn of(cluster: &Cluster, words: &str) -> Self {
@@ -185,6 +185,57 @@ fn a_leader_refuses_a_healer_until_all_its_other_replicas_are_sound() {
     cluster.fault(Fault::Heal, "s0d");
     cluster.wait_until_replaced("s0e");
     assert_eq!(cluster.successors().len(), 1);
+}
+
+#[test]
+fn two_dead_servers_of_five_are_replaced_in_turn() {
+    let mut cluster = Cluster::start_like(Spec { replicas: Some(5), ..Spec::default() }, 1);
+    let load = cluster.load();
+    ["s0d", "s0e"].into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    let _healer = Healer::of(&cluster, "heal");
+    eventually("both successors", || cluster.successors().len() == 2);
+    load.follow(cluster.local.config());
+    cluster.audit(load);
+}
+
+/// Two disks of three are gone, so the shard must wait for an operator.
+#[test]
+fn a_second_disk_that_is_lost_before_the_successor_has_copied_needs_a_forced_recovery() {
+    let mut cluster = Cluster::start(1);
+    cluster.fault(Fault::Kill, "s0c");
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    cluster.fault(Fault::Pause, "s0b");
+    cluster.local.replace("s0c", None).unwrap();
+    let successor = cluster.successors().remove(0);
+    [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0b"));
+    assert!(cluster.wait_until_waiting(&successor).contains("unsafe-recover"));
+    succeeds(&mut skein(cluster.local.dir(), "unsafe-recover s0a --accept-data-loss"));
+    cluster.wait_until(is_healed);
+    assert_eq!(cluster.ask(&successor, &["GET seat"]), text("ann"));
+}
+
+#[test]
+fn a_healer_that_reaches_no_node_at_its_start_fails() {
+    let cluster = Cluster::start(1);
+    cluster.local.stop().unwrap();
+    let mut healer = Healer::of(&cluster, "heal");
+    eventually("its end", || healer.process.0.try_wait().unwrap().is_some_and(|end| !end.success()));
+    assert!(healer.said().contains("reaches no node"));
+}
+
+#[test]
+fn an_added_shard_does_not_take_the_ports_of_a_successor_that_its_folder_has_missed() {
+    let cluster = Cluster::start(1);
+    let copy = cluster.scratch.path();
+    fs::copy(cluster.local.config_path(), copy.join("cluster.toml")).unwrap();
+    let (host, place) =
+        (Host { name: "127.0.0.1".into(), zone: None }, cluster.local.config().find("s0c").unwrap().0);
+    let successor = add_successor(copy, "s0c", &host, None, Start::InPlace).unwrap();
+    cluster.local.remote().claim(&cluster.wait_until(is_healed), place, &successor, None).unwrap();
+    succeeds(&mut skein(cluster.local.dir(), "add-shard"));
+    let mut config = LocalCluster::open(cluster.local.dir()).unwrap().config().clone();
+    config.learn_successor(place, &successor);
+    config.validate().unwrap();
 }
 
 #[test]

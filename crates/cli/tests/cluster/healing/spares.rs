@@ -8,7 +8,7 @@ use skein_check::Load;
 use skein_cluster::{Error, NodeConfig, NodeId, Spare, keys_of_successor};
 
 use super::{Healer, is_healed};
-use crate::deployment::Deployment;
+use crate::deployment::{Deployment, Server};
 use crate::harness::{SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, succeeds, text};
 
 const NODES: [&str; 3] = ["s0a", "s0b", "s0c"];
@@ -202,6 +202,46 @@ fn a_claim_whose_spare_has_died_goes_to_another_and_the_first_stays_free() {
         prod.remote().assign_spare(S0C, &first, keys_of_successor(&prod.path("prod"), S0C, &first).unwrap());
     assert!(late.unwrap_err().to_string().contains("knows no node"));
     assert!(prod.remote().probe_spares(&[first.client]).unwrap()[0].is_ok());
+}
+
+#[test]
+fn a_dead_spares_claim_is_withdrawn_if_the_old_server_is_back() {
+    let mut prod = start("--shards 1");
+    prod.claim(5, S0C).unwrap();
+    prod.kill(&["s0b"]);
+    let list = format!("{} c\n{} b", prod.spare_address(5, 0), prod.start_spare(6, 0));
+    let _healer = prod.healer("--dir prod", &list);
+    assert!(prod.wait_for_successors(1)[0].id.starts_with("s0b"));
+}
+
+#[test]
+fn a_spare_that_has_accepted_takes_no_place_once_its_claim_is_cancelled() {
+    let mut prod = start("--insecure --shards 1");
+    let (server, address) = (prod.claim(5, S0C).unwrap(), prod.spare_address(5, 0));
+    let spare = format!("spare --listen {address} --dir etc5");
+    prod.spawn("spare", prod.skein(&spare));
+    eventually("it to accept, and end", || {
+        prod.remote().assign_spare(S0C, &server, None).ok();
+        prod.path(&format!("etc5/spare-{}.id", server.client.port)).exists()
+    });
+    succeeds(&mut prod.skein("replace --dir prod s0c --cancel"));
+
+    let mut late = prod.skein(&format!("{spare} --data data5"));
+    let _late = Server(late.stderr(fs::File::create(prod.path("late.log")).unwrap()).spawn().unwrap());
+    eventually("it to ask", || fs::read_to_string(prod.path("late.log")).unwrap().contains("knows no node"));
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(prod.ask("s0c", "SET seat ann"), ok());
+    assert_eq!(prod.remote().config_of(prod.remote().config.node(S0B), TIMEOUT).unwrap().node(S0C).id, "s0c");
+}
+
+#[test]
+fn a_misspelt_zone_is_refused() {
+    let scratch = tempfile::TempDir::new().unwrap();
+    fs::write(scratch.path().join("hosts"), "127.0.0.2 east\n127.0.0.3 west\n127.0.0.4 north\n").unwrap();
+    crate::deployment::init(scratch.path(), "--out prod --shards 1");
+    let config = skein_cluster::Config::load(scratch.path().join("prod/cluster.toml")).unwrap();
+    assert!(Spare::parse_list(b"db9 wset", &config).unwrap_err().to_string().contains("write west"));
+    Spare::parse_list(b"db9 south", &config).unwrap();
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use skein_cluster::Turn;
 
-use super::refusals::WatchedLoad;
+use super::refusals::{WatchedLoad, refuses_nobody};
 use super::*;
 
 fn safe_to_stop(cluster: &Cluster, id: &str) -> bool {
@@ -38,6 +38,35 @@ fn a_shard_without_a_replica_to_spare_is_not_safe_to_stop_and_is_skipped() {
     let before = pids();
     fails_saying(&mut cluster.tool("restart"), "shard 0 has no replica to spare: s0c does not answer");
     assert!(before[..3] == pids()[..3] && all_differ(&before[3..], &pids()[3..]));
+}
+
+#[test]
+fn a_shard_that_is_leaving_is_left_alone() {
+    let cluster = Cluster::start(2);
+    succeeds(&mut cluster.tool("move --slots 0-16383 --to 1"));
+    cluster.local.remote().clone().resize(&skein_data::RosterChange::Leave(0)).unwrap();
+    let before = cluster.of_each(|it| it.started_ms);
+    assert!(succeeds(&mut cluster.tool("restart")).contains("Shard 0 was left alone"));
+    assert!(all_differ(&before[3..], &cluster.of_each(|it| it.started_ms)[3..]));
+    succeeds(&mut cluster.tool("remove-shard 0"));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn nodes_that_share_few_cores_restart_one_at_a_time_and_refuse_nobody() {
+    let cluster = Cluster::start_after(Spec::default(), 3, |local, scratch| {
+        let first_core = "$(sed -n 's/^Cpus_allowed_list:.\\([0-9]*\\).*/\\1/p' /proc/self/status)";
+        local.with_program(script(&format!("exec taskset -c {first_core} {SKEIN:?} \"$@\""), scratch))
+    });
+    let address = cluster.node("s0a").client.to_string();
+    let mut said = String::new();
+    refuses_nobody(&cluster, || {
+        said = succeeds(Command::new(SKEIN).args(["restart", "--connect", &address]))
+    });
+    let mut shards =
+        Vec::from_iter(said.lines().filter(|line| line.contains("is back")).map(|line| &line[..2]));
+    shards.dedup();
+    assert_eq!(shards.len(), 3, "{said}");
 }
 
 #[test]
