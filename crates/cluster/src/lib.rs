@@ -14,6 +14,7 @@ mod confirmation;
 mod deploy;
 mod error;
 mod folder;
+mod generation;
 mod growth;
 mod local;
 pub mod origin;
@@ -26,11 +27,12 @@ pub use confirmation::Confirmation;
 pub use deploy::{Deployment, Host, Spare, format_folder};
 pub use error::Error;
 pub use folder::{CONFIG_FILE, identities, issue_certificate, note_restored, publish_trust, retire_spare_of};
+pub use generation::made_at;
 pub use growth::{Growth, update_folder};
 pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
 pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Shards, Stuck, Turn, resp};
 pub use replacement::{
-    Start, add_successor, add_successor_if, cancel_learner, keys_of_successor, made_at, promote_learner,
+    Start, add_successor, add_successor_if, cancel_learner, keys_of_successor, promote_learner,
     record_successors, retire_predecessors, successors_of,
 };
 pub use restart::{Restarted, RollingRestart};

@@ -7,9 +7,7 @@
 //! From two copies of it they make **rivals**, which is safe as long as those differ in generation: to the protocol the
 //! lower is then one more predecessor of the higher.
 
-use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
-use std::time::{Duration, SystemTime};
 
 use hyper::Method;
 use skein_config::{Config, LearnerConfig, MAX_ID_BYTES, NodeConfig, Zone};
@@ -17,12 +15,10 @@ use skein_protocol::{Generation, NodeId};
 use skein_trust::KeyFiles;
 
 use crate::folder::edit;
+use crate::generation::{RANDOM_BITS, next_generation};
 use crate::{
     Authority, ClusterStatus, Error, Host, RemoteCluster, Spare, addresses, folder, issue_certificate,
 };
-
-/// Two rivals that are added in the same second get the same generation once in 268 million times.
-const RANDOM_BITS: u32 = 28;
 
 /// How a successor begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,11 +100,6 @@ impl Spare {
         let node = successor(old, &self.host.name, self.address().port, self.host.zone.clone())?;
         Ok(NodeConfig { cluster_port: old.cluster_port.and(node.http.port.checked_add(1)), ..node })
     }
-}
-
-/// When a successor was made, by the clock of the command that made it.
-pub fn made_at(server: &NodeConfig) -> SystemTime {
-    SystemTime::UNIX_EPOCH + Duration::from_secs(server.generation >> RANDOM_BITS)
 }
 
 /// Gives the cluster.toml in `dir` the shards and successors that `live` has.
@@ -217,13 +208,6 @@ impl RemoteCluster {
         self.call(learner, Method::POST, &format!("/promote/{}", learner.id), ClusterStatus::TIMEOUT)
             .map(drop)
     }
-}
-
-/// The time, so that the later of two successors wins, and then random bits.
-fn next_generation(old: Generation) -> Generation {
-    let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
-    let random = RandomState::new().hash_one(old) % (1 << RANDOM_BITS);
-    now_s.max((old >> RANDOM_BITS) + 1) << RANDOM_BITS | random
 }
 
 /// A successor has a name of its own, so that neither the old machine nor a rival can pass for it by being given its
