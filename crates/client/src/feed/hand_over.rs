@@ -1,4 +1,4 @@
-//! Saving the changes of a shard that is being removed.
+//! Saving the changes of a shard that is being removed, or whose servers are replaced.
 
 use std::time::{Duration, SystemTime};
 
@@ -15,6 +15,15 @@ use super::source::Source;
 
 /// A replica that takes this much longer to answer than its peers counts as down.
 const STRAGGLER: Duration = Duration::from_secs(3);
+
+/// The queries for the files that a server has got from its peers, and for those that it has recorded.
+const PARTS: [&str; 2] = ["?earlier", OWN];
+const OWN: &str = "";
+
+/// The block at which a file begins.
+fn start_of(contents: &[u8]) -> Option<u64> {
+    Some(Head::decode(contents)?.0.stretch.from.index)
+}
 
 /// Keeps the reason of a failure that another node may make up for.
 fn bear<T>(result: Result<T, Miss>, reason: &mut String) -> Result<Option<T>, FeedError> {
@@ -42,6 +51,28 @@ impl Source {
         Ok(())
     }
 
+    /// Gives the successor at this HTTP address the changes from before the snapshot that it was filled from. They would otherwise be gone
+    /// once all servers of its shard have been replaced. This needs the role `admin`.
+    pub async fn hand_down(&self, shard: ShardId, successor: &str) -> Result<(), FeedError> {
+        let directory = self.nodes.directory();
+        let (log, mut starts, mut reason) =
+            (format!("{}/{shard}", directory.cluster), Vec::new(), String::new());
+        for node in self.answering(directory.holders(shard)).await? {
+            for part in PARTS {
+                let first = bear(self.file(&log, (node, part), 0).await, &mut reason)?.flatten();
+                starts.extend(
+                    first.and_then(|(_, contents)| Some((start_of(&contents)?, node != successor, node))),
+                );
+            }
+        }
+        let Some((_, true, holder)) = starts.into_iter().min() else { return Ok(()) };
+        for part in PARTS {
+            let copied = bear(self.copy_log(&log, (holder, part), successor).await, &mut reason)?;
+            copied.ok_or_else(|| FeedError::Unreachable(reason.clone()))?;
+        }
+        Ok(())
+    }
+
     /// Those of these nodes that are up, and at least one.
     async fn answering<'a>(&self, addresses: &'a [String]) -> Result<Vec<&'a str>, FeedError> {
         let (mut up, mut reason) = (Vec::new(), "no node is known".to_owned());
@@ -62,16 +93,15 @@ impl Source {
     async fn hand_over_log(&self, log: &str, holders: &[&str], heirs: &[&str]) -> Result<(), FeedError> {
         let (mut starts, mut reason) = (Vec::new(), String::new());
         for &holder in holders {
-            if let Some(file) = bear(self.file(log, holder, 0).await, &mut reason)? {
-                let head = file.and_then(|(_, contents)| Head::decode(&contents));
-                starts.push((head.map_or(u64::MAX, |(head, _)| head.stretch.from.index), holder));
+            if let Some(file) = bear(self.file(log, (holder, OWN), 0).await, &mut reason)? {
+                starts.push((file.and_then(|(_, contents)| start_of(&contents)).unwrap_or(u64::MAX), holder));
             }
         }
         starts.sort_unstable();
         let (mut turns, mut is_saved) = (starts.iter().cycle().peekable(), false);
         for heir in heirs {
             let Some((_, holder)) = turns.peek() else { break };
-            if bear(self.copy_log(log, holder, heir).await, &mut reason)?.is_some() {
+            if bear(self.copy_log(log, (holder, OWN), heir).await, &mut reason)?.is_some() {
                 is_saved = true;
                 turns.next();
             }
@@ -79,7 +109,7 @@ impl Source {
         if is_saved { Ok(()) } else { Err(FeedError::Unreachable(reason)) }
     }
 
-    async fn copy_log(&self, log: &str, holder: &str, heir: &str) -> Result<(), Miss> {
+    async fn copy_log(&self, log: &str, holder: (&str, &str), heir: &str) -> Result<(), Miss> {
         // Later files take precedence, as after a restart. An interrupted command may have left some of another replica's.
         let (base, mut next) = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64, 0);
         for copy in base.. {
@@ -91,8 +121,13 @@ impl Source {
     }
 
     /// The number and the contents of a log's first file from `number` on.
-    async fn file(&self, log: &str, holder: &str, number: u64) -> Result<Option<(u64, Bytes)>, Miss> {
-        let path = format!("/changes/{log}/file/{number}");
+    async fn file(
+        &self,
+        log: &str,
+        (holder, part): (&str, &str),
+        number: u64,
+    ) -> Result<Option<(u64, Bytes)>, Miss> {
+        let path = format!("/changes/{log}/file/{number}{part}");
         let (status, file) = self.ask(holder, Method::GET, &path, Bytes::new()).await?;
         let parts = file.split_last_chunk().filter(|_| status.is_success());
         Ok(parts.map(|(contents, number)| (u64::from_le_bytes(*number), file.slice_ref(contents))))

@@ -92,13 +92,18 @@ async fn any_log_of(node: &Observer, cluster: u64, shard: ShardId) -> Result<Arc
         .ok_or((StatusCode::GONE, "they are gone\n"))
 }
 
-/// The next file of a log and then its number, or nothing after the last.
+/// The next file of a log and then its number, or nothing after the last. With a query, it is one of those from before this server's time.
 async fn file(
+    RawQuery(query): RawQuery,
     State(node): State<Arc<Observer>>,
     Path((cluster, shard, number)): Path<(u64, ShardId, u64)>,
 ) -> Result<Vec<u8>, Failure> {
     let log = any_log_of(&node, cluster, shard).await?;
-    let Some((number, mut contents)) = on_disk(move || log.file_from(number)).await? else {
+    let next = move || {
+        let log = if query.is_some() { log.inherited(shard) } else { Some(log) };
+        log.map_or(Ok(None), |log| log.file_from(number))
+    };
+    let Some((number, mut contents)) = on_disk(next).await? else {
         return Ok(Vec::new());
     };
     contents.extend(number.to_le_bytes());
@@ -194,6 +199,13 @@ async fn mark(
     Ok(encoded(&counter))
 }
 
+/// The frames from before its own log that a successor has been given, if they have what is wanted.
+fn read_earlier(own: &ChangeLog, shard: ShardId, want: Want) -> Option<Vec<u8>> {
+    let earlier = own.inherited(shard)?;
+    let is_same_history = earlier.reached()?.origin == own.reached()?.origin;
+    earlier.read(want).ok().filter(|frames| is_same_history && !frames.is_empty())
+}
+
 /// Answers at once. Without news, or with a gap, it sends a frame of no blocks, which still shows the shard's origin. If the query is the
 /// number of a block, the lineage since that comes first.
 async fn read(
@@ -224,7 +236,10 @@ async fn read(
     let want = Want { above, after };
     let frames = match reached {
         Some(last) if want.is_past(last.to) => Some(Vec::new()),
-        _ => spawn_blocking(move || log.read(want)).await.ok().and_then(Result::ok),
+        _ => spawn_blocking(move || log.read(want).ok().or_else(|| read_earlier(&log, shard, want)))
+            .await
+            .ok()
+            .flatten(),
     };
     let status = if frames.is_some() { StatusCode::OK } else { StatusCode::GONE };
     let body = frames.filter(|frames| !frames.is_empty()).or_else(no_blocks);

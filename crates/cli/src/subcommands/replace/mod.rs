@@ -17,6 +17,7 @@ use self::checks::{
     check_before_resuming, check_not_promoted, check_other_successors, check_peers, check_zone,
     learner_state, running_config, update_folder,
 };
+use super::feed::with_source;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -320,6 +321,7 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
 fn take_over(args: &Args, place: NodeId, turn: &Turn) -> anyhow::Result<()> {
     progress::take_over(&RemoteCluster::load(&args.dir)?, place, turn)?;
     skein_cluster::retire_predecessors(&args.dir, &[place])?;
+    hand_down_changes(&RemoteCluster::load(&args.dir)?, place);
     if !LocalCluster::is_in(&args.dir) {
         // Other shards may have changed since the folder was checked.
         let cluster = RemoteCluster::load(&args.dir)?;
@@ -332,6 +334,18 @@ fn take_over(args: &Args, place: NodeId, turn: &Turn) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+/// The replacement stands even if this fails, and the peers still have those changes.
+fn hand_down_changes(cluster: &RemoteCluster, place: NodeId) {
+    let NodeConfig { id, http, .. } = cluster.config.node(place);
+    if let Err(error) =
+        with_source(cluster, async |source| Ok(source.hand_down(place.shard, &http.to_string()).await?))
+    {
+        say_err!(
+            "warning: {id} lacks the recent changes for feeds and backups, so run the command again: {error:#}\n"
+        );
+    }
 }
 
 fn cancel(args: &Args, learner: &NodeConfig) -> anyhow::Result<()> {

@@ -47,6 +47,22 @@ fn a_feed_a_backup_and_idle_clients_follow_the_replacement_of_every_server() {
 }
 
 #[test]
+fn a_cursor_outlasts_the_replacement_of_every_server_from_snapshots() {
+    let (cluster, runtime) = (Cluster::start(1), Runtime::new().unwrap());
+    let source = runtime.block_on(Source::connect([&cluster.node("s0a").client], None)).unwrap();
+    let cursor = runtime.block_on(source.now()).unwrap();
+    cluster.ask("s0a", &["SET seat ann"]);
+    let padding = format!("SET pad {}", String::from_iter((0..1 << 19).map(|_| fastrand::alphanumeric())));
+    (0..120).for_each(|_| _ = cluster.ask("s0a", &[&padding]));
+    crate::limits::restart_all(&cluster);
+    for id in cluster.ids() {
+        succeeds(&mut skein(cluster.local.dir(), &format!("replace {id}")));
+    }
+    let mut feed = Lines::of(&mut skein(cluster.local.dir(), &format!("feed --from {cursor}")));
+    assert_eq!(feed.transaction(), json!([set("seat", "ann")]));
+}
+
+#[test]
 fn a_reader_that_reaches_no_node_any_more_ends_with_an_error() {
     let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 1);
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
