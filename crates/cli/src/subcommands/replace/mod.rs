@@ -17,6 +17,7 @@ use self::checks::{
     check_before_resuming, check_not_promoted, check_other_successors, check_peers, check_zone,
     learner_state, running_config, update_folder,
 };
+use super::feed::with_source;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -45,7 +46,7 @@ pub struct Args {
     /// Return once the learner has caught up, without promoting it
     #[arg(long, conflicts_with = "now")]
     no_promote: bool,
-    /// Cancel a replacement whose learner has not been promoted
+    /// Cancel a replacement whose learner has not been promoted, or whose spare has died while the node has come back
     #[arg(long, conflicts_with_all = ["host", "zone", "port", "no_promote", "now", "force"])]
     cancel: bool,
     /// Do not wait for a copy from the old server. The shard has one replica fewer until the successor has caught up
@@ -96,7 +97,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             Ok(cluster.withdraw_claim(&status, place, learner)?)
         }
-        None if args.cancel => bail!("{} has no learner, so there is nothing to cancel", args.node),
+        None if args.cancel => {
+            let claim = status.shards.get(place.shard.into()).and_then(|shard| shard.needless_claim());
+            let Some(claim) = claim.filter(|(at, _)| *at == place && !LocalCluster::is_in(&args.dir)) else {
+                bail!("{} has no learner, so there is nothing to cancel", args.node)
+            };
+            say!("{}.", cluster.give_up_spare(Some(&args.dir), &status, &claim)?);
+            Ok(())
+        }
         Some(_) if !names_server => finish(&args, place),
         _ => match add(&args, place)? {
             Start::AsLearner if LocalCluster::is_in(&args.dir) => finish(&args, place),
@@ -313,6 +321,7 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
 fn take_over(args: &Args, place: NodeId, turn: &Turn) -> anyhow::Result<()> {
     progress::take_over(&RemoteCluster::load(&args.dir)?, place, turn)?;
     skein_cluster::retire_predecessors(&args.dir, &[place])?;
+    hand_down_changes(&RemoteCluster::load(&args.dir)?, place);
     if !LocalCluster::is_in(&args.dir) {
         // Other shards may have changed since the folder was checked.
         let cluster = RemoteCluster::load(&args.dir)?;
@@ -325,6 +334,18 @@ fn take_over(args: &Args, place: NodeId, turn: &Turn) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+/// The replacement stands even if this fails, and the peers still have those changes.
+fn hand_down_changes(cluster: &RemoteCluster, place: NodeId) {
+    let NodeConfig { id, http, .. } = cluster.config.node(place);
+    if let Err(error) =
+        with_source(cluster, async |source| Ok(source.hand_down(place.shard, &http.to_string()).await?))
+    {
+        say_err!(
+            "warning: {id} lacks the recent changes for feeds and backups, so run the command again: {error:#}\n"
+        );
+    }
 }
 
 fn cancel(args: &Args, learner: &NodeConfig) -> anyhow::Result<()> {
