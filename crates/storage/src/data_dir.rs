@@ -137,11 +137,21 @@ impl DataDir {
         self.swap_if_asked()?;
         // First, so that another node's store is not deleted along with a damaged log.
         store::check_owner(&self.path.join(STORE), &self.owner)?;
-        self.quarantine().admit_strays(&strays::find(&self.path)?)?;
+        let old_tables = self.note(strays::OLD_TABLES_NOTE);
+        self.quarantine().admit_strays(&strays::find(&self.path, old_tables.as_deref())?)?;
         self.discard_if_asked()?;
         let (log, stored) = Log::open(&self.path.join(LOG), &self.owner)?;
         let (reader, writer, checkpoint) =
             store::open(&self.path.join(STORE), log.label(), &stored, memory_bytes, Box::new(on_checkpoint))?;
+        if old_tables.is_none() && self.levels.bound >= Level::THIRD {
+            // A full disk must not keep it from starting. The next start tries again.
+            match self
+                .keep_note(strays::OLD_TABLES_NOTE, &strays::old_tables(&self.path, &log.label().get())?)
+            {
+                Ok(()) | Err(Error::DiskFull { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
         *self.open_parts.lock() = [log.folder(), writer.folder()].map(Arc::downgrade);
         Ok(Loaded { log, stored, reader, writer, checkpoint })
     }

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
 use skein_env::sync::Mutex;
 use skein_format::{Origin, Position, Stored};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Error;
 
@@ -31,6 +32,11 @@ pub(crate) const FORMAT: u32 = 11;
 
 /// Folders from this version on are read as they are.
 pub(crate) const OLDEST_FORMAT: u32 = 10;
+
+/// One in so many numbers passes for a table of a given copy.
+const SIGNATURES: u64 = 1_000_000;
+/// No store gets this far, and no file's name can make a table's number overflow.
+const SERIALS: u64 = 1 << 40;
 
 /// The node that a folder belongs to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +93,21 @@ impl Label {
 
     pub fn is_same_copy(&self, other: &Self) -> bool {
         (&self.owner, self.copy) == (&other.owner, other.copy)
+    }
+
+    /// The number of this copy's table with that serial number. Its last digits depend on the copy, so the name of a file shows who has
+    /// made it, even if that is unfinished or a peer's by its label.
+    pub fn table_number(&self, serial: u64) -> u64 {
+        serial * SIGNATURES + xxh3_64_with_seed(&serial.to_le_bytes(), self.copy) % SIGNATURES
+    }
+
+    /// The serial number in a [table's](Self::table_number).
+    pub fn serial_of(number: u64) -> u64 {
+        number / SIGNATURES % SERIALS
+    }
+
+    pub fn has_numbered(&self, table: u64) -> bool {
+        self.table_number(Self::serial_of(table)) == table
     }
 
     pub fn with_origin(&self, origin: Option<Origin>) -> Self {

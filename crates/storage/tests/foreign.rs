@@ -2,12 +2,13 @@
 
 #![allow(clippy::unwrap_used, reason = "a test may panic")]
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::mpsc;
 
-use skein_data::{Key, Record, ShardId, Value};
+use skein_data::{Key, Level, Levels, Record, ShardId, Value};
 use skein_format::{Ballot, Block, Checkpoint, HardState, Origin, Position, Save};
 use skein_storage::{DataDir, Error, Loaded};
 use tempfile::TempDir;
@@ -188,4 +189,36 @@ fn a_file_that_is_not_listed_is_kept_unless_a_crash_may_have_left_it() {
             .map(|name| node.path("quarantine/1.foreign").join(name).exists());
         assert_eq!(kept, [true, who != SIBLING, false, false], "{who:?}");
     }
+}
+
+#[test]
+fn from_level_3_on_a_table_is_deleted_only_if_the_node_has_made_it() {
+    let (Node { dir, folder }, peer) = (Node::new(OWN), Node::new(SIBLING));
+    dir.save_levels(Levels { active: Level::THIRD, bound: Level::THIRD, newest: Level::NEWEST }).unwrap();
+    drop(dir);
+    let node = Node::open(folder, OWN);
+    let names = |folder| {
+        let entries = fs::read_dir(node.path(folder)).into_iter().flatten();
+        BTreeSet::from_iter(entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()))
+    };
+    let listed = names("store");
+    fs::write(node.path("store/00000007.table"), "as a crash of 0.2.0 leaves it").unwrap();
+    let mut snapshot = Vec::new();
+    peer.load().unwrap().reader.export(&mut snapshot, Default::default(), u64::MAX).unwrap();
+    let loaded = node.load().unwrap();
+    let staged = loaded.reader.stage(&snapshot[..], Default::default()).unwrap();
+    let received = names("store");
+    drop((staged, loaded));
+    // A crash would have left them.
+    for name in received.difference(&listed) {
+        fs::copy(peer.path("table"), node.path("store").join(name)).unwrap();
+    }
+
+    let (table, unlabelled) = (peer.path("table"), "00009000.table");
+    let peers = table.file_name().unwrap().to_str().unwrap();
+    fs::rename(&table, node.path("store").join(peers)).unwrap();
+    fs::write(node.path("store").join(unlabelled), "rows").unwrap();
+    drop(node.load().unwrap());
+    assert_eq!(names("quarantine/1.foreign"), [peers, unlabelled].map(String::from).into());
+    assert_eq!(names("store"), listed);
 }

@@ -1,7 +1,7 @@
 //! The manifest: which tables make up the store, and which checkpoint they stand for.
 
 use std::cell::LazyCell;
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -85,15 +85,21 @@ impl SavedManifest {
     }
 }
 
-/// The tables in `folder` that have a label and are not in its manifest, unless that is damaged.
-pub(crate) fn unlisted_in(folder: &Path) -> Result<Vec<(PathBuf, Label)>, Error> {
+/// The tables in `folder` that are not in its manifest, with any labels, unless that is damaged.
+pub(crate) fn unlisted_in(folder: &Path) -> Result<Vec<(u64, PathBuf, Option<Label>)>, Error> {
     let Ok(saved_manifest) = files::read_sealed::<SavedManifest>(&folder.join(FILE)) else {
         return Ok(Vec::new());
     };
     let listed: HashSet<_> = saved_manifest.tables().map(|&(number, _)| number).collect();
     let unlisted = files::numbers(folder)?.into_iter().filter(|number| !listed.contains(number));
-    let paths = unlisted.map(|number| files::numbered(folder, number, "table"));
-    Ok(paths.filter_map(|path| label_of(&path).map(|label| (path, label))).collect())
+    let mut tables = Vec::new();
+    for number in BTreeSet::from_iter(unlisted) {
+        let path = files::numbered(folder, number, "table");
+        if files::exists(&path)? {
+            tables.push((number, path.clone(), label_of(&path)));
+        }
+    }
+    Ok(tables)
 }
 
 /// The label of the store in `folder`, unless that is damaged.

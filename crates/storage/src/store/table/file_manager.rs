@@ -15,7 +15,7 @@ use skein_env::{fs, mpsc};
 use super::spares::{ObsoleteFile, Spares};
 use crate::error::{At, Error};
 use crate::folder::OwnFolder;
-use crate::label::OwnLabel;
+use crate::label::{Label, OwnLabel};
 use crate::store::rate_limiter::RateLimiter;
 
 /// Shared by all stores in the process, so that a handle that outlives its store cannot remove a file of
@@ -88,9 +88,10 @@ impl FileManager {
 
     /// A name for a file that is about to be written. It passes over those of files that have been moved in.
     pub fn new_file(self: &Arc<Self>) -> TableFile {
-        let mut number = fresh_number();
+        let label = self.label.get();
+        let mut number = label.table_number(fresh_number());
         while fs::symlink_metadata(self.spares.path(number)).is_ok() {
-            number = fresh_number();
+            number = label.table_number(fresh_number());
         }
         self.file(number, false)
     }
@@ -105,7 +106,7 @@ impl FileManager {
 
     /// A file that the saved manifest lists.
     pub fn listed_file(self: &Arc<Self>, number: u64) -> TableFile {
-        NEXT_NUMBER.skip(number);
+        NEXT_NUMBER.skip(Label::serial_of(number));
         self.file(number, true)
     }
 
