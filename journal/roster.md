@@ -34,7 +34,7 @@ After that fix, three runs of 12 minutes were clean, one from the seed that had 
 
 ## What is left
 
-- A shard whose servers never start blocks `FLUSHALL` and cannot be removed. Its addresses must be corrected in the config.
+- A shard whose servers never start blocks `FLUSHALL` until it is [evicted](bugs/dead-empty-shard-cannot-be-removed.md).
 - A removed node whose config lists no other living shard is never told.
 - The heir of a leaving shard's share of `SCAN` on cluster ports learns of that a few milliseconds apart from the node that gives out the map.
 - The record of the last flush lasts up to five minutes longer on an added shard, where it can fail a watch needlessly.

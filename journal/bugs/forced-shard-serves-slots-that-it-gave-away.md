@@ -18,9 +18,7 @@ A leader whose log still owns a slot from before such a move takes no client's r
 
 Two shards must not wait for each other, so the others need not serve. Their nodes then report the moves in their logs too.
 
-## What remains
-
-If the disks of both ends of a move are missing, and no third shard has heard of it, nobody knows of it. Should the target's disks return after the forced start, both serve the slots until they hear each other.
+It first [counted nodes on empty disks too](forced-shard-overlooks-lost-disks.md).
 
 ## Test
 

@@ -21,9 +21,11 @@ A history without any block does not begin while a peer answers with blocks of a
 If all nodes go back, the shard starts empty. They then have every byte that they had before their first start, and that start must serve. The same holds for a majority while the others are silent, at tolerance 0 or after a
 confirmation. The forced shard's folders are not overwritten, and serve again when they are put back. The promises now count such a folder as an old copy, and the manual says to empty it.
 
+The operator's folder does know better, for the forced start has taken the founders out of its config. So `skein status --dir` warns if a shard serves under the origin of founders that only its nodes' config still names.
+
 ## Test
 
-In `crates/cli/tests/cluster/founding.rs`, `unused_founders_with_their_first_config_…` failed before the fix, and `if_all_go_back_…` shows the limit. The mutant is `FoundersStartBesideForcedShard`.
+In `crates/cli/tests/cluster/founding.rs`, `unused_founders_with_their_first_config_…` failed before the fix, and `if_all_go_back_…` shows the limit and the warning. The mutant is `FoundersStartBesideForcedShard`.
 
 ## Attempts that failed
 

@@ -95,10 +95,21 @@ pub enum Error {
     )]
     FoundersRemain { nodes: String, shard: ShardId },
     #[error(
-        "most nodes of shard {other} are down, and it alone may know of slots that shard {forced} has given it, so nothing was done; \
-         bring shard {other} back first, if only on empty disks"
+        "most nodes of shard {0} are down, and it alone may know of slots that it was given, so nothing was done; \
+         bring shard {0} back first, if only on empty disks. If it has been added or removed, use the latest cluster.toml"
     )]
-    MovesUnknown { forced: ShardId, other: ShardId },
+    MovesUnknown(ShardId),
+    #[error(
+        "most disks of shard {0} are missing too, and they alone may know of slots that it was given, so nothing was \
+         done; put them back first. If they are lost for good, force both shards at once: add `--lost-shard {0}` if it \
+         has no copy left, or else name one of its nodes to `skein unsafe-recover`"
+    )]
+    MovesOnLostDisks(ShardId),
+    #[error(
+        "shard {0} still has data on some replica, or this command was interrupted before; check the shard's number \
+         with `skein status`, and recover from that replica with `skein unsafe-recover`"
+    )]
+    NotLost(ShardId),
     #[error("shard {0} serves, so there is nothing to recover")]
     NothingToRecover(ShardId),
     #[error(
@@ -127,6 +138,11 @@ pub enum Error {
     AddedByOther(ShardId),
     #[error("shard {0} is unavailable; see `skein status`, and repeat the command once it serves")]
     ShardUnavailable(ShardId),
+    #[error(
+        "shard {0} is unavailable, and has no slots; start its nodes, or name it to `skein remove-shard`, together with \
+         any other such shard"
+    )]
+    EmptyShardUnavailable(ShardId),
     #[error("cannot finalize: {0}")]
     NotFinalized(String),
     #[error("{node} has not come back within {waited_s} s: {problem}. See its log, and then run this again")]

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use hyper::Method;
 use skein_config::{Config, Origin};
-use skein_data::{ShardId, SlotRange};
+use skein_data::{MapChanges, ShardId};
 use skein_monitoring::NodeStatus;
 use skein_protocol::NodeId;
 
@@ -18,8 +18,8 @@ pub struct UnsafeRecoveryPlan<'a> {
     pub kept: Vec<&'a NodeReport>,
     /// Those that do not answer, or whose data has another origin.
     pub left_out: Vec<&'a NodeReport>,
-    status: &'a ClusterStatus,
-    shard: ShardId,
+    /// Their shard.
+    pub shard: ShardId,
 }
 
 impl<'a> UnsafeRecoveryPlan<'a> {
@@ -56,11 +56,11 @@ impl<'a> UnsafeRecoveryPlan<'a> {
         if let Some(learner) = shard.learners.iter().find(is_ahead) {
             return Err(Error::LearnerIsAhead(learner.id.clone()));
         }
-        Ok(Self { kept, left_out, status, shard: shard.id })
+        Ok(Self { kept, left_out, shard: shard.id })
     }
 
     /// Whether the best log shows that the shard has had a leader.
-    pub fn has_served(&self) -> bool {
+    fn has_served(&self) -> bool {
         self.kept.iter().flat_map(|node| &node.status).any(|status| status.log_index > 0)
     }
 }
@@ -77,34 +77,49 @@ fn random_origin() -> Origin {
 }
 
 impl RemoteCluster {
-    /// Initializes a shard whose data is all lost, and returns whether it has. It always gets a new origin, so that a disk
-    /// which turns up later is not overwritten. `dir` is the cluster's folder.
-    pub fn initialize_again(
+    /// Starts the shards `lost` without data, and carries out unsafe recoveries of others. The operator has given up the missing disks
+    /// of all these, and of no other shard. `dir` is the cluster's folder.
+    pub fn force_start(
         &self,
-        dir: &Path,
+        dir: Option<&Path>,
         status: &ClusterStatus,
-        shard: &ShardStatus,
-    ) -> Result<bool, Error> {
-        let statuses = shard.nodes.iter().map(started_status).collect::<Result<Vec<_>, _>>()?;
-        if statuses.iter().any(|status| status.log_index > 0 || status.complete) {
-            return Ok(false);
-        }
-        let moves = &self.moves_known_beside(status, shard.id)?;
-        self.retire_founders(Some(dir), shard.id, &Vec::from_iter(&shard.nodes))?;
-        let origin = random_origin().to_string();
-        for node in &shard.nodes {
-            if self.force(node, &format!("/reinitialize/{origin}"), moves)? != origin {
-                return Ok(false);
+        lost: &[&ShardStatus],
+        plans: &[UnsafeRecoveryPlan],
+    ) -> Result<(), Error> {
+        for shard in lost {
+            let statuses = shard.nodes.iter().map(started_status).collect::<Result<Vec<_>, _>>()?;
+            if statuses.iter().any(|status| status.log_index > 0 || status.complete) {
+                return Err(Error::NotLost(shard.id));
             }
         }
-        Ok(true)
+        let forced = lost.iter().map(|shard| shard.id).chain(plans.iter().map(|plan| plan.shard));
+        let map = &self.map_known_beside(status, &Vec::from_iter(forced))?;
+        let unused =
+            plans.iter().filter(|plan| !plan.has_served()).map(|plan| (plan.shard, plan.kept.clone()));
+        let unused = unused.chain(lost.iter().map(|shard| (shard.id, Vec::from_iter(&shard.nodes))));
+        // The config is to be installed only once, so it loses all founders before the first error.
+        let retired = Vec::from_iter(unused.map(|(shard, nodes)| self.retire_founders(dir, shard, &nodes)));
+        retired.into_iter().collect::<Result<(), _>>()?;
+        plans.iter().try_for_each(|plan| self.unsafe_recover(plan, map))?;
+        lost.iter().try_for_each(|shard| self.initialize_again(shard, map))
+    }
+
+    /// The shard always gets a new origin, so that a disk which turns up later is not overwritten.
+    fn initialize_again(&self, shard: &ShardStatus, map: &MapChanges) -> Result<(), Error> {
+        let origin = random_origin().to_string();
+        for node in &shard.nodes {
+            if self.force(node, &format!("/reinitialize/{origin}"), map)? != origin {
+                return Err(Error::NotLost(shard.id));
+            }
+        }
+        Ok(())
     }
 
     /// Takes the founders of `shard` out of the config in `dir`, and fails while any of `nodes` would still start with them.
     ///
     /// This must precede a forced start of a shard that may never have served. Its formatted folders may be unused, and would
     /// start it a second time, empty, if they turned up.
-    pub fn retire_founders(
+    fn retire_founders(
         &self,
         dir: Option<&Path>,
         shard: ShardId,
@@ -134,21 +149,39 @@ impl RemoteCluster {
         }
     }
 
-    /// Carries out an unsafe recovery. If a replica that is left out has the best copy, commits are lost.
-    pub fn unsafe_recover(&self, plan: &UnsafeRecoveryPlan) -> Result<(), Error> {
-        let moves = &self.moves_known_beside(plan.status, plan.shard)?;
+    /// A warning for each shard that serves from founders which a forced start has taken out of this config. Its nodes cannot know that.
+    pub fn revived_founders(&self, status: &ClusterStatus) -> Result<Vec<String>, Error> {
+        let retired = status.shards.iter().filter(|shard| {
+            self.config.shards.get(usize::from(shard.id)).is_some_and(|listed| listed.origin.is_none())
+        });
+        let leaders = Vec::from_iter(retired.filter_map(ShardStatus::leader));
+        let warning = |(leader, config): (&&NodeReport, Option<Config>)| {
+            let NodeStatus { shard, origin, .. } = leader.status.as_ref()?;
+            (config?.shards.get(usize::from(*shard))?.origin? == (*origin)?).then(|| {
+                format!(
+                    "shard {shard} serves from its first folders and an old cluster.toml, without anything that was \
+                     written since it was forced to start; stop its nodes, put back the folders that you want, and \
+                     install this cluster.toml"
+                )
+            })
+        };
+        Ok(leaders.iter().zip(self.configs_of(&leaders)?).filter_map(warning).collect())
+    }
+
+    /// If a replica that is left out has the best copy, commits are lost.
+    fn unsafe_recover(&self, plan: &UnsafeRecoveryPlan, map: &MapChanges) -> Result<(), Error> {
         let left_out = self.replica_numbers(&plan.left_out)?;
         // The best log goes first, so that no majority can recover without it.
         let path = format!("/unsafe-recover/{}?without={left_out}", random_origin());
         let Some((best, others)) = plan.kept.split_first() else { return Ok(()) };
         // That node may have restarted on another folder since it reported.
         let log_index = best.status.as_ref().map_or(0, |status| status.log_index);
-        self.force(best, &format!("{path}&log={log_index}"), moves)?;
-        others.iter().try_for_each(|node| self.force(node, &path, moves).map(drop))
+        self.force(best, &format!("{path}&log={log_index}"), map)?;
+        others.iter().try_for_each(|node| self.force(node, &path, map).map(drop))
     }
 
-    fn force(&self, node: &NodeReport, path: &str, moves: &[SlotRange]) -> Result<String, Error> {
-        Ok(String::from_utf8_lossy(&self.post_json(&node.http, path, &moves)?).into_owned())
+    fn force(&self, node: &NodeReport, path: &str, map: &MapChanges) -> Result<String, Error> {
+        Ok(String::from_utf8_lossy(&self.post_json(&node.http, path, map)?).into_owned())
     }
 
     /// The nodes' numbers within their shard, one digit each.

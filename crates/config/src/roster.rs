@@ -43,6 +43,16 @@ impl Config {
         }
     }
 
+    /// The shards that it has as added or removed. It cannot know which are leaving.
+    pub fn roster(&self) -> Roster {
+        let added = self.shards.iter().skip(self.founding_shards().into());
+        Roster {
+            added: added.map(|shard| if shard.removed { Arc::default() } else { shard.describe() }).collect(),
+            leaving: Vec::new(),
+            removed: (0..).zip(&self.shards).filter(|(_, shard)| shard.removed).map(|(id, _)| id).collect(),
+        }
+    }
+
     /// Takes in the changes that `roster` has. A shard that is listed already keeps its entry, which may have later addresses.
     pub fn follow(&mut self, roster: &Roster) -> Result<(), ConfigError> {
         let listed = self.shards.len() - usize::from(self.founding_shards());

@@ -29,6 +29,8 @@ pub enum RosterChange {
     Leave(ShardId),
     /// A leaving shard is forgotten.
     Remove(ShardId),
+    /// Shards that cannot take part begin to leave. If they all are leaving, they are forgotten.
+    Evict(Vec<ShardId>),
 }
 
 impl Roster {

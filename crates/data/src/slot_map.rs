@@ -38,7 +38,7 @@ impl SlotRange {
 }
 
 /// All that distinguishes a map from the founding one. The two parts travel together, so that no map gives slots to a removed shard.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MapChanges {
     /// The shards.
     pub roster: Arc<Roster>,
@@ -146,6 +146,16 @@ impl SlotMap {
                     roster.added[usize::from(at)] = Arc::default();
                 }
             }
+            RosterChange::Evict(ref shards) if !shards.is_empty() => {
+                let active = shards.iter().copied().filter(|&shard| self.is_active(shard));
+                let mut steps = Vec::from_iter(active.map(RosterChange::Leave));
+                if steps.is_empty() {
+                    steps.extend(shards.iter().copied().map(RosterChange::Remove));
+                }
+                for step in steps {
+                    roster = self.with_roster(&roster.into()).roster_after(&step)?;
+                }
+            }
             _ => return None,
         }
         Some(roster)
@@ -231,6 +241,19 @@ impl SlotMap {
             let is_new = map.ranges_in(news.slots()).iter().any(|old| old.epoch < news.epoch);
             if is_new { map.with(news) } else { map }
         })
+    }
+
+    /// The map in which the first active shard has the slots of all that have left, for when nobody knows where those went.
+    /// Their epochs rise so little that any real move prevails.
+    #[must_use]
+    pub fn without_orphans(&self) -> Self {
+        let Some(owner) = self.active().next() else { return self.clone() };
+        let orphans = self.ranges().iter().filter(|range| !self.is_active(range.owner));
+        self.with_all(&Vec::from_iter(orphans.map(|&range| SlotRange {
+            owner,
+            epoch: Timestamp { counter: range.epoch.counter + 1, shard: owner },
+            ..range
+        })))
     }
 
     fn with(&self, news: SlotRange) -> Self {

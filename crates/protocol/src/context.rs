@@ -112,9 +112,9 @@ impl Context {
         self.learn_required_moves();
     }
 
-    /// Takes in those whose targets are on its roster by now.
     pub fn learn_required_moves(&mut self) {
-        self.settings.slots = self.settings.slots.with_all(&self.settings.required_moves);
+        let required = &self.settings.required_moves;
+        self.settings.slots = self.settings.slots.with_roster(&required.roster).with_all(&required.moved);
     }
 
     pub fn is_removed(&self, shard: ShardId) -> bool {

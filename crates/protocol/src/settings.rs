@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES};
 use skein_data::script::RunScripts;
-use skein_data::{Budget, ShardId, SlotMap, SlotRange};
+use skein_data::{Budget, MapChanges, ShardId, SlotMap};
 
 use crate::{Generation, MAX_REPLICAS};
 
@@ -46,9 +46,9 @@ pub struct Settings {
     pub kept_seals: [skein_format::KeptSeal; crate::MAX_REPLICAS],
     /// The claim to this replica's own seal that the former process has left there, if that fits the disk.
     pub seal_claim: Option<skein_format::SealClaim>,
-    /// The moves that the cluster knew of when an operator forced this shard to start. Its log may have lost them, and it serves
-    /// no client until it has them again.
-    pub required_moves: Vec<SlotRange>,
+    /// The moves and the roster that the cluster knew of when an operator forced this shard to start. Its log may have lost them,
+    /// and it serves no client until it has them again.
+    pub required_moves: MapChanges,
     /// Whether the founding shards serve no key before a restore has filled them.
     pub awaits_restore: bool,
     /// Whether any two nodes of the cluster have the same host.
@@ -87,7 +87,7 @@ impl Settings {
             sealed_epoch: None,
             kept_seals: Default::default(),
             seal_claim: None,
-            required_moves: Vec::new(),
+            required_moves: MapChanges::default(),
             awaits_restore: false,
             shares_hosts: true,
             spares_links: false,

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use skein_data::{RosterChange, ShardId, SlotRange, Walk};
+use skein_data::{MapChanges, RosterChange, ShardId, SlotRange, Walk};
 use skein_protocol::{
     Admission, Inspection, MoveError, MoveOrder, MoveReport, Origin, Replicas, TURN_REQUESTS, Testimony, Tick,
 };
@@ -59,7 +59,7 @@ pub(crate) enum Mail {
     /// An operator is about to force another shard to start.
     UnappliedMoves(oneshot::Sender<Vec<SlotRange>>),
     /// An operator is about to force the shard to start, and the cluster knows of these moves.
-    RequireMoves(Vec<SlotRange>),
+    RequireMoves(MapChanges),
     /// An operator reinitializes a shard whose data is lost. The reply is the origin that the disk has afterwards, once that is saved.
     Initialize(Origin, oneshot::Sender<Option<Origin>>),
     /// An operator forces the shard to continue without these replicas.

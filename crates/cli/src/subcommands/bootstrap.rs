@@ -1,10 +1,11 @@
 //! `skein bootstrap`
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use skein_cluster::RemoteCluster;
+use skein_cluster::{ClusterStatus, RemoteCluster, ShardStatus};
 use skein_data::ShardId;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,9 +23,9 @@ pub struct Args {
     /// The folder that `skein init` wrote
     #[arg(long)]
     dir: Option<PathBuf>,
-    /// Reinitialize this shard with no data, because every copy is permanently lost
+    /// Reinitialize this shard with no data, because every copy is permanently lost. Repeat it for each such shard
     #[arg(long, value_name = "SHARD", requires_all = ["accept_data_loss", "dir"])]
-    lost_shard: Option<ShardId>,
+    lost_shard: Vec<ShardId>,
     /// Its keys read as missing, and its transactions with other shards may be half applied
     #[arg(long)]
     accept_data_loss: bool,
@@ -34,19 +35,30 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Some((id, dir)) = args.lost_shard.zip(args.dir) else { bail!(NOT_NEEDED) };
+    let Some(dir) = args.dir.filter(|_| !args.lost_shard.is_empty()) else { bail!(NOT_NEEDED) };
     let cluster = RemoteCluster::load(&dir)?;
     let status = cluster.status(TIMEOUT)?;
-    let shard = status.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
-    ensure!(
-        !shard.is_serving(),
-        "shard {id} serves, so nothing was done; `skein status` shows which shards do not"
-    );
-    ensure!(
-        cluster.initialize_again(&dir, &status, shard)?,
-        "shard {id} still has data on some replica, or this command was interrupted before; check the shard's \
-         number with `skein status`, and recover from that replica with `skein unsafe-recover`"
-    );
-    say!("Shard {id} starts again with no data. `skein status` shows when it serves.");
+    let lost = find_lost(&status, &args.lost_shard)?;
+    cluster.force_start(Some(&dir), &status, &lost, &[])?;
+    say_started(&lost);
     Ok(())
+}
+
+/// The shards that `--lost-shard` names, each once.
+pub fn find_lost<'a>(status: &'a ClusterStatus, ids: &[ShardId]) -> anyhow::Result<Vec<&'a ShardStatus>> {
+    let find = |&id: &ShardId| {
+        let shard = status.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
+        ensure!(
+            !shard.is_serving(),
+            "shard {id} serves, so nothing was done; `skein status` shows which shards do not"
+        );
+        Ok(shard)
+    };
+    BTreeSet::from_iter(ids).into_iter().map(find).collect()
+}
+
+pub fn say_started(lost: &[&ShardStatus]) {
+    for ShardStatus { id, .. } in lost {
+        say!("Shard {id} starts again with no data. `skein status` shows when it serves.");
+    }
 }

@@ -1,5 +1,6 @@
 //! `skein remove-shard`
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -17,24 +18,37 @@ const FAREWELL: Duration = Duration::from_secs(10);
 pub struct Args {
     #[command(flatten)]
     target: TargetArgs,
-    /// The shard's number. No later shard gets it
-    shard: ShardId,
+    /// The shard's number. No later shard gets it. Name all shards at once that are down and have no slots
+    #[arg(required = true, value_name = "SHARD")]
+    shards: Vec<ShardId>,
     #[command(flatten)]
     pace: Pace,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let (target, id) = (args.target.find()?, args.shard);
+    let (target, ids) = (args.target.find()?, BTreeSet::from_iter(args.shards.iter().copied()));
     let mut cluster = target.remote().clone();
-    let status = cluster.wait_until_serving()?;
-    let listed =
-        cluster.config.shards.get(usize::from(id)).with_context(|| format!("there is no shard {id}"))?;
-    if !listed.removed {
-        drain(&mut cluster, &status, id, args.pace)?;
+    let status = cluster.wait_until_serving_or_gone(&args.shards)?;
+    for &id in &ids {
+        ensure!(usize::from(id) < cluster.config.shards.len(), "there is no shard {id}");
+    }
+    ensure!(
+        status.shards.iter().any(|shard| !ids.contains(&shard.id) && !shard.is_leaving),
+        "shard {} is the only one left, and its slots could go nowhere; add another first",
+        ids.last().unwrap_or(&0)
+    );
+    let is_down = |&id: &ShardId| status.shards.get(id.into()).is_some_and(|shard| !shard.is_serving());
+    cluster.resize(&RosterChange::Evict(ids.iter().copied().filter(is_down).collect()))?;
+    ids.into_iter().try_for_each(|id| remove(&mut cluster, id, &target, &args))
+}
+
+fn remove(cluster: &mut RemoteCluster, id: ShardId, target: &Target, args: &Args) -> anyhow::Result<()> {
+    if !cluster.config.shards[usize::from(id)].removed {
+        drain(cluster, id, args.pace)?;
         cluster.resize(&RosterChange::Leave(id))?;
         say_err!("Shard {id} has no slots, and sends its clients away.\n");
-        wait_for_farewell(&mut cluster, id)?;
-        with_source(&cluster, async |source| Ok(source.hand_over(id).await?))
+        wait_for_farewell(cluster, id)?;
+        with_source(cluster, async |source| Ok(source.hand_over(id).await?))
             .context("cannot save its recent changes for feeds and backups")?;
         cluster.resize(&RosterChange::Remove(id))?;
     }
@@ -56,12 +70,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn drain(cluster: &mut RemoteCluster, status: &ClusterStatus, id: ShardId, pace: Pace) -> anyhow::Result<()> {
-    let mut others = status.shards.iter().filter(|shard| shard.id != id && !shard.is_leaving);
-    ensure!(
-        others.next().is_some(),
-        "shard {id} is the only one, and its slots could go nowhere; add another first"
-    );
+fn drain(cluster: &mut RemoteCluster, id: ShardId, pace: Pace) -> anyhow::Result<()> {
+    let status = &cluster.wait_until_serving()?;
     if !status.shards[id.into()].slots.is_empty() {
         let plan = cluster.usage(status)?.drain(id);
         carry_out(cluster, plan, pace)?;

@@ -27,7 +27,10 @@ pub fn run(args: QueryArgs) -> anyhow::Result<()> {
     let status = match args.target.find_promptly()? {
         Target::Local(cluster) => cluster.status()?,
         Target::Remote(cluster) => {
-            cluster.status(REMOTE_TIMEOUT.saturating_sub(started.elapsed()).max(ClusterStatus::TIMEOUT))?
+            let mut status = cluster
+                .status(REMOTE_TIMEOUT.saturating_sub(started.elapsed()).max(ClusterStatus::TIMEOUT))?;
+            status.warnings.extend(cluster.revived_founders(&status)?);
+            status
         }
     };
     if args.json {

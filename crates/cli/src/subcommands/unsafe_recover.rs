@@ -7,6 +7,7 @@ use skein_cluster::NodeReport;
 use skein_cluster::origin::UnsafeRecoveryPlan;
 use skein_data::ShardId;
 
+use super::bootstrap::{find_lost, say_started};
 use crate::options::TargetArgs;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -15,8 +16,12 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 pub struct Args {
     #[command(flatten)]
     target: TargetArgs,
-    /// A replica of the unavailable shard. If the replicas' origins differ, name one whose data is to be kept
-    node: String,
+    /// A replica of each unavailable shard. If the replicas' origins differ, name one whose data is to be kept
+    #[arg(required = true, value_name = "NODE")]
+    nodes: Vec<String>,
+    /// Also reinitialize this shard with no data, as `skein bootstrap --lost-shard` does
+    #[arg(long, value_name = "SHARD", requires = "dir")]
+    lost_shard: Vec<ShardId>,
     /// Perform the recovery. Without this, the command only explains the risk
     #[arg(long)]
     accept_data_loss: bool,
@@ -25,25 +30,30 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let target = args.target.find()?;
     let cluster = target.remote();
-    let (place, _) = cluster.config.find(&args.node)?;
     let status = cluster.status(TIMEOUT)?;
-    let plan = UnsafeRecoveryPlan::plan(&status, place)?;
-
-    say_err!(
-        "WARNING: this can lose acknowledged commits permanently.\n\n{}\n\n",
-        describe_risk(place.shard, &plan)
-    );
-    ensure!(args.accept_data_loss, "nothing was done; add --accept-data-loss to go ahead");
-    if !plan.has_served() {
-        cluster.retire_founders(args.target.dir.as_deref(), place.shard, &plan.kept)?;
+    let (lost, mut plans) = (find_lost(&status, &args.lost_shard)?, Vec::<UnsafeRecoveryPlan>::new());
+    for node in &args.nodes {
+        let (place, _) = cluster.config.find(node)?;
+        let is_named =
+            args.lost_shard.contains(&place.shard) || plans.iter().any(|it| it.shard == place.shard);
+        ensure!(!is_named, "shard {} is named twice, so nothing was done; name one node of it", place.shard);
+        plans.push(UnsafeRecoveryPlan::plan(&status, place)?);
     }
-    cluster.unsafe_recover(&plan)?;
-    say!("Started an unsafe recovery of shard {}. `skein status` shows when it serves.", place.shard);
+
+    let emptied = lost.iter().map(|shard| format!("Shard {} will start again with no data.", shard.id));
+    let risks = Vec::from_iter(plans.iter().map(describe_risk).chain(emptied));
+    say_err!("WARNING: this can lose acknowledged commits permanently.\n\n{}\n\n", risks.join("\n\n"));
+    ensure!(args.accept_data_loss, "nothing was done; add --accept-data-loss to go ahead");
+    cluster.force_start(args.target.dir.as_deref(), &status, &lost, &plans)?;
+    for UnsafeRecoveryPlan { shard, .. } in plans {
+        say!("Started an unsafe recovery of shard {shard}. `skein status` shows when it serves.");
+    }
+    say_started(&lost);
     Ok(())
 }
 
 /// Describes the risk that the operator accepts.
-fn describe_risk(shard: ShardId, UnsafeRecoveryPlan { kept, left_out, .. }: &UnsafeRecoveryPlan) -> String {
+fn describe_risk(UnsafeRecoveryPlan { kept, left_out, shard }: &UnsafeRecoveryPlan) -> String {
     let (best, without) = match left_out.is_empty() {
         true => (&kept[0].id, String::new()),
         false => (&kept[0].id, format!(", and without {}", NodeReport::names(left_out))),

@@ -406,8 +406,12 @@ fn unused_founders_with_their_first_config_do_not_start_beside_a_forced_shard() 
 fn if_all_go_back_to_unused_founders_and_their_first_config_the_shard_is_new_until_its_folders_return() {
     let mut prod = revert_to_unused_founders("", &FIRST);
     assert_eq!(prod.ask("s0a", "GET seat"), skein_cluster::resp::Reply::Null);
+    let warns =
+        |prod: &Deployment| succeeds(&mut prod.skein("status --dir prod")).contains("from its first folders");
+    eventually("a warning", || warns(&prod));
     prod.start_on(&FIRST, UNDER);
     assert_eq!(prod.ask("s0a", "GET seat"), text("ada"));
+    assert!(!warns(&prod));
 }
 
 /// Two of five have filled other folders, and a third founder has missed the write.

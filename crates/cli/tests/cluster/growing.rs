@@ -364,3 +364,23 @@ fn run_while_shard_1_is_replaced(words: &str) -> (Cluster, String) {
     assert_eq!(cluster.ask("s0a", &["DBSIZE"]), Reply::Integer(8_000));
     (cluster, printed(&output))
 }
+
+#[test]
+fn shards_without_slots_are_removed_although_their_servers_are_gone() {
+    let mut cluster = Cluster::start(1);
+    cluster.resize("add-shard --count 2");
+    assert_eq!(cluster.ask("s0a", &["SET b sold"]), ok());
+    [2, 0].into_iter().for_each(|to| cluster.move_slots("0-8191", to));
+    cluster.ids()[3..].iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    let former = cluster.scratch.path().join("former.toml");
+    fs::copy(cluster.local.dir().join("cluster.toml"), &former).unwrap();
+    cluster.resize("remove-shard 1 2");
+    assert_eq!(cluster.slots(), [[[0, 16383]]]);
+    assert_eq!(cluster.ask("s0a", &["GET b"]), text("sold"));
+    assert_eq!(cluster.ask("s0a", &["FLUSHALL"]), ok());
+
+    let mut late = std::process::Command::new(SKEIN);
+    late.args(["node", "--insecure", "--id", "s1a", "--config"]).arg(former);
+    fails_saying(late.arg("--data").arg(cluster.local.data_dir("s1a")), "has been removed");
+    assert!(cluster.resize("add-shard").contains("Added shard 3,"));
+}

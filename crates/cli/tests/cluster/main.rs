@@ -15,6 +15,7 @@ mod disks;
 mod failover;
 mod feed;
 mod folders;
+mod forced;
 mod foreign;
 mod founding;
 #[cfg(target_os = "linux")]

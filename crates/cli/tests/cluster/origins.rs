@@ -26,9 +26,14 @@ impl Cluster {
 
     /// Copies all folders, runs `work`, and goes back to the copies.
     pub fn roll_back_after<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.roll_back_some_after(&self.ids(), work)
+    }
+
+    /// The same for the folders of these nodes.
+    pub fn roll_back_some_after<T>(&self, ids: &[&str], work: impl FnOnce() -> T) -> T {
         let while_stopped = |each: &dyn Fn(&str)| {
             self.local.stop().unwrap();
-            self.ids().into_iter().for_each(each);
+            ids.iter().copied().for_each(each);
             self.local.start().unwrap();
             self.wait_until(ClusterStatus::is_healthy);
         };
@@ -161,7 +166,7 @@ fn an_interrupted_unsafe_recovery_can_be_repeated() {
     let status = cluster.wait_until(|status| status.shards[0].nodes[0].role.is_some());
     let mut half = UnsafeRecoveryPlan::plan(&status, cluster.local.config().find("s0a").unwrap().0).unwrap();
     half.kept.truncate(1);
-    cluster.local.remote().unsafe_recover(&half).unwrap();
+    cluster.local.remote().force_start(None, &status, &[], &[half]).unwrap();
     cluster.wait_until_waiting("s0b");
     succeeds(&mut skein(cluster.local.dir(), "unsafe-recover s0b --accept-data-loss"));
     assert_eq!(cluster.ask("s0b", &["GET seat"]), text("ada"));
@@ -179,7 +184,7 @@ fn an_unsafe_recovery_that_has_reached_an_empty_disk_can_be_repeated() {
     let (status, place) = (cluster.wait_until_started(), cluster.local.config().find("s0c").unwrap().0);
     let mut half = UnsafeRecoveryPlan::plan(&status, place).unwrap();
     half.kept.truncate(2);
-    cluster.local.remote().unsafe_recover(&half).unwrap();
+    cluster.local.remote().force_start(None, &status, &[], &[half]).unwrap();
     cluster.wait_until_waiting("s0c");
     let said = succeeds(&mut skein(cluster.local.dir(), "unsafe-recover s0c --accept-data-loss"));
     assert!(!said.contains("and without"), "{said}");
@@ -203,7 +208,7 @@ fn an_unsafe_recovery_does_not_begin_without_the_log_that_it_has_named() {
     assert_eq!(plan.kept[0].id, "s0c");
     cluster.unmount(&["s0c"]);
     cluster.wait_until_waiting("s0c");
-    let refusal = cluster.local.remote().unsafe_recover(&plan).unwrap_err().to_string();
+    let refusal = cluster.local.remote().force_start(None, &status, &[], &[plan]).unwrap_err().to_string();
     assert!(refusal.contains("its log is shorter"), "{refusal}");
     cluster.mount("s0c");
     cluster.wait_until_waiting("s0c");

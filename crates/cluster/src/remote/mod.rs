@@ -7,6 +7,7 @@ mod claims;
 mod diagnostics;
 mod differences;
 mod http;
+mod known_map;
 mod levels;
 mod moves;
 mod resizing;
@@ -68,6 +69,14 @@ impl RemoteCluster {
     /// The config that a node runs with. This needs no client connection, which an overloaded node may hold back.
     pub fn config_of(&self, node: &NodeConfig, timeout: Duration) -> Result<Config, Error> {
         parse_config(&self.call(node, Method::GET, "/config", timeout)?, &node.http)
+    }
+
+    /// The same for several nodes at once, unless they are slow.
+    pub(crate) fn configs_of(&self, nodes: &[&NodeReport]) -> Result<Vec<Option<Config>>, Error> {
+        let (addresses, credentials) =
+            (nodes.iter().map(|node| node.http.clone()).collect(), self.credentials.as_ref());
+        let bodies = http::call_all(addresses, credentials, Method::GET, "/config", ClusterStatus::TIMEOUT)?;
+        Ok(nodes.iter().zip(bodies).map(|(node, body)| parse_config(&body.ok()?, &node.http).ok()).collect())
     }
 
     /// A node's metrics, in Prometheus's text format.

@@ -3,25 +3,40 @@
 use std::time::{Duration, Instant};
 
 use hyper::Method;
-use skein_data::RosterChange;
+use skein_data::{RosterChange, ShardId};
 
-use super::{ClusterStatus, RemoteCluster, http};
+use super::{ClusterStatus, RemoteCluster, ShardStatus, http};
 use crate::Error;
 
 /// It gives up after this long.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// No failover takes this long.
+const GONE_AFTER: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(100);
+
+const STILL_NEEDED: &str = "a move or a transaction may still need a shard that is down. If that lasts, start its nodes, \
+    if only on empty disks with `skein bootstrap --lost-shard`";
 
 impl RemoteCluster {
     /// Waits out failovers, until every shard that is not leaving serves. It brings this handle up to date.
     pub fn wait_until_serving(&mut self) -> Result<ClusterStatus, Error> {
+        self.wait_until_serving_or_gone(&[])
+    }
+
+    /// The same, but those of the shards `unwanted` that have no slots may stay down.
+    pub fn wait_until_serving_or_gone(&mut self, unwanted: &[ShardId]) -> Result<ClusterStatus, Error> {
         let began = Instant::now();
         loop {
             let status = self.follow(ClusterStatus::TIMEOUT)?;
-            match status.shards.iter().find(|shard| !shard.is_serving() && !shard.is_leaving) {
+            let is_awaited = |shard: &ShardStatus| match unwanted.contains(&shard.id) {
+                true => !shard.slots.is_empty() || began.elapsed() < GONE_AFTER,
+                false => !shard.is_leaving,
+            };
+            match status.shards.iter().find(|shard| !shard.is_serving() && is_awaited(shard)) {
                 None => return Ok(status),
-                Some(down) if began.elapsed() > PATIENCE => return Err(Error::ShardUnavailable(down.id)),
-                Some(_) => std::thread::sleep(PAUSE),
+                Some(_) if began.elapsed() <= PATIENCE => std::thread::sleep(PAUSE),
+                Some(down) if down.slots.is_empty() => return Err(Error::EmptyShardUnavailable(down.id)),
+                Some(down) => return Err(Error::ShardUnavailable(down.id)),
             }
         }
     }
@@ -29,14 +44,18 @@ impl RemoteCluster {
     /// Proposes `change` until the list of shards has gone past it, and brings this handle up to date. An addition may have lost to
     /// another, which the config then shows. After an error the change may still commit.
     pub fn resize(&mut self, change: &RosterChange) -> Result<(), Error> {
+        let gone = if let RosterChange::Evict(shards) = change { &shards[..] } else { &[] };
         let began = Instant::now();
         loop {
             let status = self.follow(ClusterStatus::TIMEOUT)?;
+            let voters =
+                || status.shards.iter().filter(|shard| !shard.is_leaving && !gone.contains(&shard.id));
+            let any = voters().find(|shard| shard.is_serving());
             let (is_done, proposer) = match *change {
-                RosterChange::Add(first, _) => (
-                    self.config.shards.len() > first.into(),
-                    status.shards.iter().find(|shard| shard.is_serving() && !shard.is_leaving),
-                ),
+                RosterChange::Add(first, _) => (self.config.shards.len() > first.into(), any),
+                RosterChange::Evict(_) => {
+                    (gone.iter().all(|&id| status.shards.get(id.into()).is_none()), any)
+                }
                 RosterChange::Leave(id) | RosterChange::Remove(id) => {
                     let (shard, is_first_step) =
                         (status.shards.get(id.into()), *change == RosterChange::Leave(id));
@@ -51,7 +70,7 @@ impl RemoteCluster {
             if is_done {
                 return Ok(());
             }
-            let mut needed = status.shards.iter().filter(|shard| !shard.is_leaving).chain(proposer);
+            let mut needed = voters().chain(proposer);
             let problem = match (needed.find(|it| !it.is_serving()), proposer.and_then(|it| it.leader())) {
                 (None, Some(leader)) => {
                     let json = serde_json::to_vec(change).expect("a change can be encoded").into();
@@ -65,6 +84,7 @@ impl RemoteCluster {
                     )?
                     .remove(0)
                     {
+                        Ok(_) if !gone.is_empty() => STILL_NEEDED.to_owned(),
                         Ok(_) => "not all of them have agreed in time".to_owned(),
                         Err(error @ Error::Refused { .. }) => return Err(error),
                         Err(error) => error.to_string(),

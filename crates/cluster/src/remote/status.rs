@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Serialize, Serializer};
 use skein_config::{Address, ClusterId, Config, NodeConfig, Zone};
-use skein_data::{Move, Roster, ShardId, SlotMap, SlotRange};
+use skein_data::{Move, Roster, ShardId, SlotMap};
 use skein_monitoring::{Imbalance, NodeStatus, ShardList};
 use skein_protocol::{NodeId, Role};
 
@@ -170,35 +170,6 @@ impl RemoteCluster {
         Ok(replicas.collect())
     }
 
-    /// The moves that the shard `forced` must not forget. Only its target may know of one, so a majority of every other shard must answer.
-    pub(crate) fn moves_known_beside(
-        &self,
-        status: &ClusterStatus,
-        forced: ShardId,
-    ) -> Result<Vec<SlotRange>, Error> {
-        let mut map = status.map.clone();
-        for other in status.shards.iter().filter(|other| other.id != forced && !other.is_serving()) {
-            let has_started = |node: &&NodeReport| node.status.as_ref().is_some_and(NodeStatus::has_started);
-            let started = Vec::from_iter(other.nodes.iter().filter(has_started));
-            if started.len() <= other.nodes.len() / 2 {
-                return Err(Error::MovesUnknown { forced, other: other.id });
-            }
-            for NodeReport { http, .. } in started {
-                let body = super::http::call(
-                    http,
-                    self.credentials.as_ref(),
-                    hyper::Method::GET,
-                    "/status?moves",
-                    super::TIMEOUT,
-                )?;
-                let told: NodeStatus =
-                    serde_json::from_slice(&body).map_err(|_| Error::NotSkein(http.clone()))?;
-                map = map.with_all(&told.moved_slots);
-            }
-        }
-        Ok(map.moved())
-    }
-
     /// Every server's answer, in order. Only a few shards are asked for the whole map, which grows with each move.
     fn ask_for_statuses(&self, timeout: Duration) -> Result<Vec<Result<bytes::Bytes, Error>>, Error> {
         let step = (self.config.shard_ids().count() / WHOLE_MAPS).max(1);
@@ -277,6 +248,7 @@ impl ClusterStatus {
             Self { cluster: config.cluster, shards, map, imbalance, warnings: zone_warnings(config) };
         let answers = Vec::from_iter(status.nodes().flat_map(|node| &node.status));
         status.warnings.extend(super::differences::warnings(&answers));
+        status.warnings.extend(status.orphan_warning());
         let leaving = status.latest_list().map(|(_, list)| list.leaving.clone()).unwrap_or_default();
         for ShardStatus { id, is_leaving, .. } in
             status.shards.iter_mut().filter(|it| leaving.contains(&it.id))
@@ -287,6 +259,17 @@ impl ClusterStatus {
                 .push(format!("shard {id} is leaving; if no `skein remove-shard {id}` runs, repeat that"));
         }
         status
+    }
+
+    fn orphan_warning(&self) -> Option<String> {
+        let is_orphaned = |(_, owner): &(_, ShardId)| self.shards.get(usize::from(*owner)).is_none();
+        let (slots, owner) = self.map.runs().find(is_orphaned).filter(|_| self.is_serving())?;
+        Some(format!(
+            "nobody serves slots {}-{}, because the shards have forgotten that shard {owner} was removed; put back \
+             their latest folders, or restore a backup",
+            slots.start(),
+            slots.end()
+        ))
     }
 
     /// The latest list of shards that any node has, and that node.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use self::restore::{Moment, RestoreStage};
 pub use self::rows::{Export, Exported, Rows, RowsBuilder};
 pub use self::succession::{Replacement, Succession};
-use crate::{MapChanges, ShardId, Timestamp};
+use crate::{MapChanges, Roster, ShardId, Timestamp};
 
 /// The counter of the final timestamp of a move's [`ControlOp::Begin`]. A repeated request therefore begins another move.
 pub type MoveId = u64;
@@ -113,6 +113,27 @@ pub enum ControlOp {
     LastFlush(MoveId, Timestamp),
     /// At `handover.from`: opens, changes or closes its claim to replace a server, and outputs its counter.
     Succession(Succession),
+    /// At the shards that stay active: goes on to a roster in which others are leaving or removed, unless those may have a slot.
+    /// It needs [level 3](crate::Level::THIRD).
+    Evict {
+        /// That roster.
+        next: Arc<MapChanges>,
+        /// The shards that stay.
+        shards: Vec<ShardId>,
+        /// The version of the roster that it follows.
+        after: u32,
+    },
+}
+
+impl ControlOp {
+    /// The roster that it is to decide.
+    #[inline]
+    pub fn next_roster(&self) -> Option<&Roster> {
+        match self {
+            Self::Resize(next, _) | Self::Evict { next, .. } => Some(&next.roster),
+            _ => None,
+        }
+    }
 }
 
 impl Control {
@@ -176,7 +197,7 @@ impl Control {
             ControlOp::AdoptRoster(_) | ControlOp::Succession(_) => vec![from],
             ControlOp::Load { .. } | ControlOp::LastFlush(..) => vec![to],
             ControlOp::Mark(ref shards) | ControlOp::Resize(_, ref shards) => shards.clone(),
-            ControlOp::Restore { ref shards, .. } => shards.clone(),
+            ControlOp::Restore { ref shards, .. } | ControlOp::Evict { ref shards, .. } => shards.clone(),
             ControlOp::Fill(..) => vec![to],
             ControlOp::Cancel(_, shard) => vec![shard],
             ControlOp::Seal(_) | ControlOp::Drop { .. } | ControlOp::Adopt(_) => vec![from],

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Control, ControlOp, Handover, Key, MoveId, Part, Rejection, RestoreStage, Roster, ShardId, SlotMap,
-    SlotRange, Succession, Timestamp, TokenWindow, Verdict, slot_of,
+    Control, ControlOp, Handover, Key, MapChanges, MoveId, Part, Rejection, RestoreStage, Roster, ShardId,
+    SlotMap, SlotRange, Succession, Timestamp, TokenWindow, Verdict, slot_of,
 };
 
 /// What a shard's log says about slots. The default is that of a cluster in which none has ever moved. This is a stored format.
@@ -175,6 +175,13 @@ impl Ownership {
         self.state.leftovers.iter().any(|left| overlap(slots, left.first..=left.last))
     }
 
+    /// Whether it knows of no slot that a shard which `next` closes has, or may be getting. Whoever gave it one would know.
+    fn can_spare_closed(&self, next: &MapChanges) -> bool {
+        let map = self.map.with_roster(&next.roster).with_all(&next.moved);
+        let target = self.state.moving.map(|moving| moving.handover.to);
+        map.ranges().iter().map(|range| range.owner).chain(target).all(|shard| map.is_active(shard))
+    }
+
     /// The verdict on a control.
     pub fn certify(&self, control: &Control, window: TokenWindow, timestamp: Timestamp) -> Verdict {
         match self.objection(control, window) {
@@ -203,6 +210,11 @@ impl Ownership {
             ControlOp::Resize(next, _) if next.roster.is_closed(self.shard) && !self.is_empty() => false,
             ControlOp::Resize(next, _) | ControlOp::AdoptRoster(next) => {
                 self.state.roster.version() < next.roster.version()
+            }
+            ControlOp::Evict { next, after, .. } => {
+                !self.state.restore.is_closed()
+                    && self.state.roster.version() <= *after
+                    && self.can_spare_closed(next)
             }
             _ if !self.map.has(&slots, handover.to) => false,
             ControlOp::Begin if !self.map.is_active(handover.to) => false,
@@ -257,7 +269,9 @@ impl Ownership {
             ControlOp::Cancel(..) => self.end_move(),
             ControlOp::Mark(_) => {}
             ControlOp::Succession(ref next) => state.succession = next.clone(),
-            ControlOp::Resize(ref next, _) | ControlOp::AdoptRoster(ref next) => {
+            ControlOp::Resize(ref next, _)
+            | ControlOp::AdoptRoster(ref next)
+            | ControlOp::Evict { ref next, .. } => {
                 state.roster = next.roster.clone();
                 self.map = self.map.with_roster(&next.roster);
                 self.learn(&self.news_in(&self.map.with_all(&next.moved)).1);

@@ -77,7 +77,7 @@ impl Forgetting {
     /// those of all destinations. A later leader takes the shard's removal for it.
     pub fn needs(&self, shard: ShardId, txn_table: &TxnTable) -> bool {
         let has_confirmed = |id| self.confirmed.get(&id).is_some_and(|done| done.contains(&shard));
-        txn_table.open.values().any(|proposed| proposed.destinations.contains(&shard))
+        has_open_with(shard, txn_table)
             || txn_table
                 .ended
                 .iter()
@@ -149,6 +149,10 @@ impl Forgetting {
             }
         }
     }
+}
+
+pub(super) fn has_open_with(shard: ShardId, txn_table: &TxnTable) -> bool {
+    txn_table.open.values().any(|proposed| proposed.destinations.contains(&shard))
 }
 
 /// Answers another destination's question about decided transactions. Each was proposed here, before any horizon

@@ -9,14 +9,14 @@
 use std::sync::Arc;
 
 use skein_data::{
-    Applied, Control, ControlOp, MoveId, Ownership, Part, RestoreStage, ShardId, SlotRange, Timestamp,
-    Verdict, Write,
+    Applied, Control, ControlOp, MapChanges, MoveId, Ownership, Part, RestoreStage, ShardId, SlotRange,
+    Timestamp, Verdict, Write,
 };
 
 use super::certify::Run;
 use super::changes::Changes;
 use super::flow::Objection;
-use super::forgetting::Forgetting;
+use super::forgetting::{Forgetting, has_open_with};
 use super::{Entry, Env, Open, Scheduler};
 use crate::context::Context;
 use crate::{Decision, Index, Mark, Notice, PreparedPart, TxnId};
@@ -114,11 +114,16 @@ impl Slots {
             let notice = moved(id, self.ownership.unserved(part, u64::MAX), env.cx);
             return Err(Objection { mark: Mark::AbandonedMoved, notice: Some(notice) });
         }
-        let Some(ControlOp::Resize(next, _)) = part.control().map(|it| &it.action) else { return Ok(()) };
+        let Some(action) = part.control().map(|it| &it.action) else { return Ok(()) };
+        let Some(next) = action.next_roster() else { return Ok(()) };
         let committed = &env.txn_table.shard_state.roster;
-        let mut removed = next.roster.removed.iter().filter(|&&shard| !committed.is_removed(shard));
-        let is_early =
-            removed.any(|&shard| !committed.is_closed(shard) || forgetting.needs(shard, env.txn_table));
+        let mut removed = next.removed.iter().filter(|&&shard| !committed.is_removed(shard));
+        // An evicted shard has no data that an outcome could change, so its confirmations are not awaited.
+        let is_needed = |shard| match action {
+            ControlOp::Evict { .. } => has_open_with(shard, env.txn_table),
+            _ => forgetting.needs(shard, env.txn_table),
+        };
+        let is_early = removed.any(|&shard| !committed.is_closed(shard) || is_needed(shard));
         if is_early { Err(Mark::AbandonedControl.into()) } else { Ok(()) }
     }
 
@@ -134,12 +139,14 @@ impl Slots {
     }
 }
 
-/// Whether the shard still owns slots as it did before a required move of them.
+/// Whether the shard has an earlier roster than is required, or still owns slots as it did before a required move of them.
 fn lacks_moves(ownership: &Ownership, cx: &Context) -> bool {
-    cx.settings.required_moves.iter().any(|required| {
-        let known = ownership.map().ranges_in(required.slots());
-        known.iter().any(|known| known.owner == cx.me.shard && known.epoch < required.epoch)
-    })
+    let MapChanges { roster, moved } = &cx.settings.required_moves;
+    ownership.state().roster.version() < roster.version()
+        || moved.iter().any(|required| {
+            let known = ownership.map().ranges_in(required.slots());
+            known.iter().any(|known| known.owner == cx.me.shard && known.epoch < required.epoch)
+        })
 }
 
 /// A leaving shard still deletes its leftovers, and follows the roster.
@@ -303,8 +310,23 @@ impl Scheduler {
         (window.now_ms, window.floor_ms.max(self.slots.ownership.state().token_floor_ms))
     }
 
+    /// Ends the transactions that wait for a removed shard. Every active shard had ended those before the removal, so only one that
+    /// has lost commits has any.
+    fn abandon_with_removed(&mut self, env: &mut Env) {
+        let roster = &env.txn_table.shard_state.roster;
+        if self.slots.is_quiet || roster.removed.is_empty() || roster.is_closed(env.cx.me.shard) {
+            return;
+        }
+        env.cx.count_steps(self.open.len());
+        let stranded = self.open.iter().filter(|(_, open)| open.others().any(|it| roster.is_removed(it)));
+        for id in Vec::from_iter(stranded.map(|(&id, _)| id)) {
+            self.on_too_old(id, env);
+        }
+    }
+
     /// Abandons the controls that wait for long, since others wait behind them. Their senders try again.
     pub(super) fn sweep_controls(&mut self, env: &mut Env) {
+        self.abandon_with_removed(env);
         self.slots.controls.retain(|id| self.open.contains_key(id));
         let Slots { controls, ownership, changed_at, is_quiet, .. } = &mut self.slots;
         *is_quiet = *is_quiet

@@ -4,7 +4,7 @@
 //! inherited each such transaction. So a chunk waits until those that write in its slots are delivered and applied, and until
 //! a majority has confirmed the leadership. A chunk of a [snapshot](super::key_snapshots) waits only until that has been taken.
 
-use skein_data::{ControlOp, KeySource, Rejection, SlotRange, Verdict, Walk, cursor_at};
+use skein_data::{KeySource, Rejection, SlotRange, Verdict, Walk, cursor_at};
 
 use super::key_snapshots::Taken;
 use super::slots::moved;
@@ -40,10 +40,8 @@ impl Scheduler {
 
     /// The most shards that any node can know to be closed. A change that is still open here may have been applied elsewhere.
     pub fn closed_shards(&self) -> u16 {
-        let proposed = self.open.iter().filter_map(|(_, open)| match &open.part.control()?.action {
-            ControlOp::Resize(next, _) => Some(next.roster.closed()),
-            _ => None,
-        });
+        let controls = self.open.iter().filter_map(|(_, open)| open.part.control());
+        let proposed = controls.filter_map(|control| Some(control.action.next_roster()?.closed()));
         proposed.fold(self.slots.ownership.state().roster.closed(), u16::max)
     }
 

@@ -169,8 +169,17 @@ impl Mover {
             }
         }
         let roster = map.roster_after(change).ok_or(MoveError::OtherRoster)?.into();
-        let action =
-            ControlOp::Resize(MapChanges { roster, moved: map.moved() }.into(), map.active().collect());
+        let next = MapChanges { roster, moved: map.moved() }.into();
+        let action = match change {
+            RosterChange::Evict(gone) if gone.contains(&cx.me.shard) || !map.is_active(cx.me.shard) => {
+                return Err(MoveError::Invalid);
+            }
+            RosterChange::Evict(gone) => {
+                let shards = map.active().filter(|shard| !gone.contains(shard)).collect();
+                ControlOp::Evict { next, shards, after: map.roster().version() }
+            }
+            _ => ControlOp::Resize(next, map.active().collect()),
+        };
         let errand = self.next_errand();
         self.resizing = Some(errand);
         self.unsent.push_back((errand, Control { handover: own_slots(0, 0, cx), action }));

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use skein_data::{Exported, RosterChange, ShardState, SlotMap, SlotRange, Walk};
+use skein_data::{Exported, MapChanges, RosterChange, ShardState, SlotMap, SlotRange, Walk};
 use skein_format::Entry;
 
 use super::Replica;
@@ -21,7 +21,7 @@ impl Replica {
     }
 
     /// Sets the [required moves](crate::Settings::required_moves). This must precede the operator's command.
-    pub fn require_moves(&mut self, moves: Vec<SlotRange>) {
+    pub fn require_moves(&mut self, moves: MapChanges) {
         self.cx.settings.required_moves = moves;
         self.cx.learn_required_moves();
     }

@@ -7,7 +7,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use skein_config::Origin;
-use skein_data::{SLOTS, SlotRange};
+use skein_data::{MapChanges, SLOTS, SlotRange};
 use skein_protocol::{MAX_REPLICAS, Replicas};
 use tokio::sync::oneshot;
 
@@ -23,8 +23,8 @@ async fn require_moves(node: &Observer, body: &[u8]) -> Result<(), (StatusCode, 
         return Ok(());
     }
     let is_valid = |range: &SlotRange| range.first <= range.last && range.last < SLOTS;
-    let moves = serde_json::from_slice(body).ok().filter(|moves: &Vec<_>| moves.iter().all(is_valid));
-    let moves = moves.ok_or((StatusCode::BAD_REQUEST, "the body must list ranges of slots"))?;
+    let moves = serde_json::from_slice(body).ok().filter(|map: &MapChanges| map.moved.iter().all(is_valid));
+    let moves = moves.ok_or((StatusCode::BAD_REQUEST, "the body must list shards and ranges of slots"))?;
     let dir = node.membership.dir.clone();
     let Ok(Ok(moves)) =
         tokio::task::spawn_blocking(move || moves_note::write(&dir, &moves).map(|()| moves)).await

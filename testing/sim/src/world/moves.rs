@@ -7,7 +7,7 @@ use super::{Input, Topic, World};
 
 impl World {
     /// Gives every process that starts from now on these [required moves](skein_protocol::Settings::required_moves).
-    pub fn require_moves(&mut self, moves: Vec<skein_data::SlotRange>) {
+    pub fn require_moves(&mut self, moves: skein_data::MapChanges) {
         self.settings.required_moves = moves;
     }
 

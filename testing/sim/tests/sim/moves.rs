@@ -438,7 +438,8 @@ fn a_shard_serves_nothing_before_it_has_adopted_a_required_move() -> TestResult 
     let slot = slot_of(&cluster.key("x0")?.name);
     let epoch = Timestamp { counter: 1, ..Timestamp::default() };
     // The target is not on its roster, so it cannot adopt the move.
-    cluster.world.require_moves(vec![SlotRange { first: slot, last: slot, owner: 2, epoch }]);
+    let moved = vec![SlotRange { first: slot, last: slot, owner: 2, epoch }];
+    cluster.world.require_moves(skein_data::MapChanges { moved, ..Default::default() });
     stop_shard(&mut cluster, 0, DELAY_US)?;
     let tickets = [cluster.ask("s0a", "get x0")?, cluster.ask("s1a", "set x0 lost")?];
     cluster.run(3_000 * DELAY_US)?;

@@ -1,7 +1,7 @@
 //! Adding and removing shards.
 
 use skein_data::{
-    Answer, Condition, Control, ControlOp, Handover, MapChanges, Op, Output, Ownership, Rejection,
+    Answer, Condition, Control, ControlOp, Handover, MapChanges, Op, Output, Ownership, Rejection, Roster,
     RosterChange, SLOTS, Verdict, Walk, Watched,
 };
 use skein_protocol::{MoveError, MoveOrder, Settings};
@@ -280,4 +280,85 @@ fn due_keys_on_their_way_in_hold_up_neither_writers_nor_expiry() -> TestResult {
     cluster.run(1_000_000)?;
     ensure(cluster.world.move_results().is_empty(), "the move has ended")?;
     ensure(cluster.world.stored_deadlines(target) == arrived, "its own key stays")
+}
+
+#[test]
+fn a_shard_that_has_lost_a_removal_takes_the_slots_and_frees_the_keys_that_waited() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", "set x0 old, set x1 old")?;
+    cluster.ask("s0b", "set x0 new, set x1 new")?;
+    cluster.world.take_away(1);
+    cluster.run(10 * DELAY_US)?;
+    let roster = Roster { removed: vec![1], ..Roster::default() }.into();
+    cluster.world.require_moves(settings(2).slots.with_roster(&roster).without_orphans().changes());
+    // The next leader inherits the transaction, and cannot know that it has had no vote.
+    let nodes = [node("s0a")?, node("s0b")?, node("s0c")?];
+    nodes.into_iter().for_each(|node| cluster.world.crash(node, 100));
+    nodes.into_iter().for_each(|node| cluster.world.start(node));
+    cluster.run(5_000_000)?;
+    cluster.call("s0c", "set x0 later, set x1 later").map(drop)
+}
+
+/// An added shard dies at each step of a move or a flush, and an operator tries to evict it. Unless that succeeds, it comes back.
+#[test]
+fn a_dead_shard_is_evicted_only_if_no_slot_and_no_transaction_needs_it() -> TestResult {
+    const SECOND_US: u64 = 1_000_000;
+    for (moves, steps) in [(true, 0..70), (false, 0..8)] {
+        let mut outcomes = std::collections::BTreeSet::new();
+        for delays in steps {
+            let mut cluster = TestCluster::new(Settings { listed_shards: vec![0, 1], ..settings(1) })?;
+            let (leader, dead) = (node("s0a")?, [node("s1a")?, node("s1b")?, node("s1c")?]);
+            cluster.call("s0a", "set x0 a")?;
+            cluster.world.change_roster(leader, RosterChange::Add(1, vec!["s1".into()]));
+            cluster.run(500 * DELAY_US)?;
+            if moves {
+                cluster.world.move_slots(
+                    leader,
+                    MoveOrder { first: 0, last: SLOTS - 1, to: 1, bytes_per_s: u64::MAX },
+                );
+            } else {
+                cluster.ask("s0b", "flush")?;
+            }
+            cluster.run(delays * DELAY_US)?;
+            dead.into_iter().for_each(|node| cluster.world.crash(node, 100));
+            for _ in 0..4 {
+                cluster.world.change_roster(leader, RosterChange::Evict(vec![1]));
+                cluster.run(3 * SECOND_US)?;
+            }
+            let is_removed = cluster.world.latest_map().roster().is_removed(1);
+            match is_removed {
+                true => cluster.world.take_away(1),
+                false => dead.into_iter().for_each(|node| cluster.world.start(node)),
+            }
+            cluster.run(10 * SECOND_US)?;
+            let read = cluster.call("s0c", "get x0")?;
+            ensure(!moves || read == [Output::String("a".into())], (delays, read))?;
+            cluster.call("s0c", "flush")?;
+            outcomes.insert(is_removed);
+        }
+        ensure(outcomes.len() == 2, (moves, outcomes))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_eviction_fits_no_later_roster_and_no_move_to_its_shards() -> TestResult {
+    let changed =
+        |map: &skein_data::SlotMap, change| map.with_roster(&map.roster_after(&change).unwrap().into());
+    let control = |action| Control { handover: Handover { first: 0, last: 0, from: 0, to: 1 }, action };
+    let map = changed(&settings(1).slots, RosterChange::Add(1, vec!["s1".into(), "s2".into()]));
+    let next = changed(&map, RosterChange::Evict(vec![1, 2])).changes().into();
+    let eviction = control(ControlOp::Evict { next, shards: vec![0], after: map.roster().version() });
+    let rival = ControlOp::Resize(
+        changed(&map, RosterChange::Add(3, vec!["s3".into()])).changes().into(),
+        Vec::new(),
+    );
+    for (before, fits) in [(ControlOp::Mark(Vec::new()), true), (rival, false), (ControlOp::Begin, false)] {
+        let mut shard = Ownership::new(0, &settings(1).slots, Default::default());
+        shard.apply(&control(ControlOp::AdoptRoster(map.changes().into())), Default::default());
+        shard.apply(&control(before), Default::default());
+        let verdict = shard.certify(&eviction, Default::default(), Default::default());
+        ensure(matches!(verdict, Verdict::Yes(_)) == fits, shard)?;
+    }
+    Ok(())
 }

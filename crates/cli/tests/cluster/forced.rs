@@ -1,0 +1,82 @@
+//! What a shard that is forced to start believes of the other shards, and of their slots.
+
+use skein_cluster::resp::Reply;
+use skein_cluster::{ClusterStatus, Fault};
+use skein_data::slot_of;
+
+use crate::harness::{Cluster, fails_saying, ok, skein, succeeds, text};
+
+const FIRST: [&str; 3] = ["s0a", "s0b", "s0c"];
+const SECOND: [&str; 3] = ["s1a", "s1b", "s1c"];
+
+impl Cluster {
+    fn force(&self, words: &str) -> std::process::Command {
+        self.wait_until_started();
+        skein(self.local.dir(), &format!("{words} --accept-data-loss"))
+    }
+}
+
+#[test]
+fn no_shard_is_forced_while_the_disks_that_know_of_its_moves_may_come_back() {
+    let cluster = Cluster::start(2);
+    cluster.move_slots(&slot_of(b"b").to_string(), 1);
+    assert_eq!(cluster.ask("s1a", &["SET b sold"]), ok());
+    cluster.unmount(&cluster.ids());
+    fails_saying(&mut cluster.force("bootstrap --lost-shard 0"), "disks of shard 1 are missing too");
+    cluster.mount("s1a");
+    fails_saying(&mut cluster.force("bootstrap --lost-shard 0"), "disks of shard 1 are missing too");
+    fails_saying(&mut cluster.force("bootstrap --lost-shard 0 --lost-shard 1"), "shard 1 still has data");
+    SECOND[1..].iter().for_each(|id| cluster.mount(id));
+    succeeds(&mut cluster.force("bootstrap --lost-shard 0"));
+    assert_eq!(cluster.ask("s0a", &["GET b"]), text("sold"));
+}
+
+#[test]
+fn shards_that_have_all_lost_their_disks_are_forced_together() {
+    let cluster = Cluster::start(2);
+    cluster.move_slots(&slot_of(b"b").to_string(), 1);
+    assert_eq!(cluster.ask("s1a", &["SET b sold"]), ok());
+    cluster.write_to_every_replica(1);
+    cluster.fault(Fault::Kill, "s1c");
+    cluster.unmount(&cluster.ids()[..5]);
+    cluster.fault(Fault::Reboot, "s1c");
+    fails_saying(&mut cluster.force("unsafe-recover s1c"), "disks of shard 0 are missing too");
+    fails_saying(&mut cluster.force("unsafe-recover s1c s1b"), "named twice");
+    succeeds(&mut cluster.force("unsafe-recover s1c --lost-shard 0"));
+    assert_eq!(cluster.ask("s0a", &["GET b"]), text("sold"));
+
+    cluster.wait_until(ClusterStatus::is_healthy);
+    for fault in [Fault::Kill, Fault::Wipe, Fault::Restart] {
+        cluster.ids().into_iter().for_each(|id| cluster.fault(fault, id));
+    }
+    succeeds(&mut cluster.force("bootstrap --lost-shard 1 --lost-shard 0"));
+    assert_eq!(cluster.ask("s0a", &["MSETNX a 1 b 2"]), Reply::Integer(1));
+}
+
+#[test]
+fn a_forced_shard_keeps_the_slots_of_removed_ones_that_only_the_config_remembers() {
+    for (command, lost) in [("bootstrap --lost-shard 0", &FIRST[..]), ("unsafe-recover s0c", &FIRST[..2])] {
+        let mut cluster = Cluster::start(2);
+        cluster.fault(Fault::Kill, "s0c");
+        cluster.resize("remove-shard 1");
+        cluster.unmount(lost);
+        cluster.fault(Fault::Reboot, "s0c");
+        succeeds(&mut cluster.force(command));
+        assert_eq!(cluster.ask("s0a", &["MSET a 1 b 2"]), ok());
+        assert_eq!(cluster.ask("s0b", &["FLUSHALL"]), ok());
+        assert_eq!(cluster.slots(), [[[0, 16383]]]);
+    }
+}
+
+#[test]
+fn an_added_shard_that_is_forced_after_all_others_were_removed_has_all_slots_and_can_grow() {
+    let mut cluster = Cluster::start(1);
+    cluster.resize("add-shard");
+    cluster.resize("remove-shard 0");
+    cluster.unmount(&SECOND);
+    succeeds(&mut cluster.force("bootstrap --lost-shard 1"));
+    assert_eq!(cluster.ask("s1a", &["MSET a 1 b 2"]), ok());
+    assert!(cluster.resize("add-shard").contains("Added shard 2,"));
+    cluster.move_slots("0-16383", 2);
+    assert_eq!(cluster.ask("s2a", &["GET b"]), text(2));
+}

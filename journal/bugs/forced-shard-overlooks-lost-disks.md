@@ -1,0 +1,31 @@
+# A forced shard took another's empty disks as proof that no slot had moved
+
+Status: fixed. Found by the model that fixed [the wider case](forced-shard-serves-slots-that-it-gave-away.md).
+
+## How it showed
+
+A slot moved from shard 0 to shard 1. The nodes of both then started without their volumes, and shard 0 was forced to start. When shard 1's volumes came back, both served the slot until they heard each other.
+Shard 0 then deleted what it had acknowledged there.
+
+## Cause
+
+The commands asked a majority of each other shard for its moves, and counted nodes on empty disks. They did so on purpose, so that two lost shards would not wait for each other.
+
+## Fix
+
+Only complete disks count. Shards that have no such majority are forced together, in one command: `--lost-shard` can be repeated, and `skein unsafe-recover` takes it too, and several nodes.
+So the operator gives up every disk that could know of a move before any shard serves without it.
+
+Folders that were given up and are put back all the same are a rollback of their whole shard, which no promise covers.
+
+## Test
+
+`forced::no_shard_is_forced_while_the_disks_that_know_of_its_moves_may_come_back` and `forced::shards_that_have_all_lost_their_disks_are_forced_together`.
+
+## Cost
+
+Lost shards can no longer be forced one after the other. The error says what to add to the command. One that is lost for good waits while the operator still looks for another's disks.
+
+## Attempts that failed
+
+None was built. The shard could have started and stayed closed until it heard the other. But only a note on its nodes would say so, and a node that is rebuilt meanwhile lacks that, and could lead.
