@@ -23,7 +23,7 @@ So a cursor also names the ballot that wrote each of those blocks, or its transa
 A replica whose log is shorter than the cursor's is asked for a tick, which shows whether it is only behind.
 
 The ballots follow the old fields of a cursor, and come only to a reader that asks. So no stored format has changed. The first two rules remain for cursors and nodes of 0.2.0, and for removed shards.
-A transaction's cursor still misses a rollback of other shards alone.
+A transaction's cursor needed [one more rule](cursor-misses-another-shards-rollback.md) for a rollback of other shards alone.
 
 ## Cost
 

@@ -13,8 +13,13 @@ use skein_format::{Edge, OriginTag, Position, encode};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::lineage::Resolver;
+
 /// Its letter keeps a cursor from looking like an option, and its digit is the version.
 const PREFIX: &str = "c1";
+
+/// It stands in the place of a block's shard, which is never this.
+const RESOLVERS: ShardId = ShardId::MAX;
 
 /// A place in the order of one cluster's transactions, from which reading can be resumed. Save it as text.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +33,9 @@ pub struct Cursor {
     /// Blocks that the logs must have: those at the edges, or one of its transaction. In the text they follow the rest, if there are any.
     #[serde(skip)]
     pub(crate) blocks: SmallVec<[(ShardId, Position); 1]>,
+    /// If it is a transaction's, who has resolved that at each of its shards. In the text they come last, after [`RESOLVERS`].
+    #[serde(skip)]
+    pub(crate) resolvers: Arc<[Resolver]>,
 }
 
 /// The logs that a reader needs from some place on.
@@ -70,6 +78,7 @@ impl Cursor {
             member: None,
             seen: BTreeMap::new(),
             blocks: SmallVec::new(),
+            resolvers: Arc::default(),
         }
     }
 
@@ -119,9 +128,12 @@ impl Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = Vec::with_capacity(48);
+        let mut bytes = Vec::with_capacity(64 + size_of_val(&*self.resolvers));
         encode(self, &mut bytes);
         self.blocks.iter().for_each(|block| encode(block, &mut bytes));
+        if !self.resolvers.is_empty() {
+            encode(&(RESOLVERS, &self.resolvers), &mut bytes);
+        }
         bytes.extend(checksum(&bytes));
         write!(f, "{PREFIX}{}", Base64Display::new(&bytes, &BASE64_URL_SAFE_NO_PAD))
     }
@@ -137,6 +149,10 @@ impl FromStr for Cursor {
             bytes.split_last_chunk().filter(|(encoded, sum)| checksum(encoded) == **sum).ok_or(BadCursor)?;
         let (mut cursor, mut rest) = postcard::take_from_bytes::<Self>(encoded).or(Err(BadCursor))?;
         while !rest.is_empty() {
+            if let Ok((RESOLVERS, resolvers)) = postcard::take_from_bytes(rest) {
+                cursor.resolvers = postcard::from_bytes(resolvers).or(Err(BadCursor))?;
+                break;
+            }
             let block;
             (block, rest) = postcard::take_from_bytes(rest).or(Err(BadCursor))?;
             cursor.blocks.push(block);

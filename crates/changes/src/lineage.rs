@@ -1,7 +1,23 @@
 //! What tells two histories of a shard apart, whatever their timestamps and however their frames are cut.
 
 use serde::{Deserialize, Serialize};
-use skein_format::{History, Index, Position, encode};
+use skein_format::{History, Index, Position, Stretch, encode};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A hash of the ballot whose block was the first of a shard's log to resolve some timestamp. It is the same for every reader.
+///
+/// A log that keeps that block has the same changes up to the timestamp. Any other history resolves it under a ballot of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Resolver([u8; 4]);
+
+impl Resolver {
+    /// It contradicts no other.
+    pub const UNKNOWN: Self = Self([0; 4]);
+
+    pub fn contradicts(self, other: Self) -> bool {
+        self != other && ![self, other].contains(&Self::UNKNOWN)
+    }
+}
 
 /// Which ballot wrote each committed block of a shard's log, from some block on. No two histories share a ballot after they have parted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +42,17 @@ impl Lineage {
     pub fn at(&self, index: Index) -> Option<Position> {
         let start = self.starts.iter().rfind(|start| start.index <= index)?;
         (index <= self.end).then_some(Position { ballot: start.ballot, index })
+    }
+
+    /// That of the timestamps which this stretch resolves. A frame that 0.2.0 has written may span several ballots.
+    pub(crate) fn resolver(&self, Stretch { from, to, .. }: &Stretch) -> Resolver {
+        let [first, last] =
+            [to.index.min(from.index + 1), to.index].map(|at| self.at(at).map(|it| it.ballot));
+        last.filter(|_| first == last).map_or(Resolver::UNKNOWN, |ballot| {
+            let mut bytes = Vec::new();
+            encode(&ballot, &mut bytes);
+            Resolver((xxh3_64(&bytes) as u32).to_le_bytes())
+        })
     }
 
     /// Adds one that overlaps its end.
@@ -85,20 +112,31 @@ mod tests {
         Ok(cursors)
     }
 
-    /// A transaction's cursor has no room for a block of every shard.
+    /// Reads the transactions 1 to 3 of shard 0, beside an idle shard 1. Each of its frames has blocks by these writers, and resolves so much.
+    fn read_beside(cursor: Cursor, frames: &[(&str, u64)]) -> Result<Vec<String>, NewOrigin> {
+        let (mut merge, mut from) = (Merge::new(cursor), Edge::default());
+        let writers = frames.iter().flat_map(|(writers, _)| writers.bytes());
+        let ballots = writers.map(|writer| Ballot { tiebreak: [writer; 4], ..Ballot::default() });
+        merge.follow(1, Lineage::of(&History::from_iter(ballots), 0))?;
+        for &(writers, resolved) in frames {
+            let to = Edge { index: from.index + writers.len() as u64, highest: resolved };
+            let stretch = Stretch { from, to, resolved, has_slots: true, ..Stretch::default() };
+            merge.add(1, Frame { stretch, changes: Vec::new() })?;
+            from = to;
+        }
+        read(&mut merge, "aaa")
+    }
+
     #[test]
-    #[should_panic(expected = "shard 1 is not checked")]
     fn a_transactions_cursor_notices_the_rollback_of_another_shard() {
-        let mut merge = Merge::new(Cursor::new(1, &[0, 1].map(|shard| (shard, Default::default())), 0));
-        let written_by = |writer| {
-            Lineage::of(&History::from_iter([Ballot { tiebreak: [writer; 4], ..Ballot::default() }]), 0)
-        };
-        merge.follow(1, written_by(1)).unwrap();
-        let stretch =
-            Stretch { to: Edge { index: 1, highest: 9 }, resolved: 9, has_slots: true, ..Stretch::default() };
-        merge.add(1, Frame { stretch, changes: Vec::new() }).unwrap();
-        let mut resumed = Merge::new(read(&mut merge, "a").unwrap()[0].parse().unwrap());
-        assert!(resumed.follow(1, written_by(2)).is_err(), "shard 1 is not checked");
+        let start = || Cursor::new(1, &[0, 1].map(|shard| (shard, Default::default())), 0);
+        let cursors = read_beside(start(), &[("p", 1), ("q", 2), ("q", 9)]).unwrap();
+        let resume = |frames| [0, 1, 2].map(|at| read_beside(cursors[at].parse().unwrap(), frames).is_ok());
+        assert_eq!(resume(&[("p", 1), ("q", 2), ("q", 9), ("x", 10)]), [true; 3]);
+        assert_eq!(resume(&[("p", 1), ("q", 2), ("x", 9)]), [true, true, false]);
+        assert_eq!(resume(&[("p", 1), ("xxxx", 9)]), [true, false, false]);
+        assert_eq!(resume(&[("pqqx", 10)]), [true; 3], "in a frame of 0.2.0");
+        assert_eq!(read_beside(start(), &[("p", 1), ("qqq", 10)]).unwrap()[..3], cursors[..3]);
     }
 
     #[test]

@@ -4,9 +4,10 @@
 //! 2. The shards that own slots are read. A flip adds its target before it comes out, and a shard is dropped once it has no slots and no changes left.
 //! 3. A shard's origin never changes. A new one may have lost transactions that have come out.
 //! 4. Nor does its log. Shards that went back to copies of their folders keep their origins. But their [`Lineage`] lacks a block that the cursor
-//!    names. Where there is none to ask, they mostly lack the cursor's transaction, or have a later timestamp in a block than was seen there.
+//!    names, or has another [`Resolver`] for its transaction. Where there is none to ask, they mostly lack that transaction, or
+//!    have a later timestamp in a block than was seen there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use skein_data::{Change, Edit, ShardId, Timestamp};
@@ -14,6 +15,7 @@ use skein_format::{Edge, Index, Position, Stretch};
 use smallvec::SmallVec;
 
 use crate::cursor::Scope;
+use crate::lineage::Resolver;
 use crate::{Cursor, Frame, Lineage, Want};
 
 /// How much of one shard's changes a merge holds by default, as they are encoded.
@@ -91,6 +93,10 @@ struct Shard {
     /// A block that the log must have, and with it all earlier ones.
     block: Option<Position>,
     lineage: Lineage,
+    /// Who has resolved the counters up to each of these, from the cursor on.
+    resolvers: VecDeque<(u64, Resolver)>,
+    /// Who must have resolved the first of them.
+    first_resolver: Resolver,
     /// The flip for which it was added.
     needed_for: Timestamp,
 }
@@ -107,8 +113,30 @@ impl Shard {
             seen: Edge::default(),
             block: None,
             lineage: Lineage::default(),
+            resolvers: [(above, Resolver::UNKNOWN)].into(),
+            first_resolver: Resolver::UNKNOWN,
             needed_for,
         }
+    }
+
+    /// Takes in a stretch that follows on those before.
+    fn note_resolver(&mut self, stretch: &Stretch) -> Result<(), NewOrigin> {
+        if self.resolvers.back().is_some_and(|&(last, _)| last >= stretch.resolved) {
+            return Ok(());
+        }
+        let resolver = self.lineage.resolver(stretch);
+        if std::mem::replace(&mut self.first_resolver, Resolver::UNKNOWN).contradicts(resolver) {
+            return Err(NewOrigin);
+        }
+        self.resolvers.pop_back_if(|(_, last)| *last == resolver);
+        self.resolvers.push_back((stretch.resolved, resolver));
+        Ok(())
+    }
+
+    /// Who has resolved this counter. It forgets those of earlier ones.
+    fn resolver_of(&mut self, counter: u64) -> Resolver {
+        while self.resolvers.pop_front_if(|(last, _)| *last < counter).is_some() {}
+        self.resolvers.front().map_or(Resolver::UNKNOWN, |&(_, resolver)| resolver)
     }
 
     /// Forgets the later half of the changes that are not resolved.
@@ -139,12 +167,13 @@ impl Merge {
 
     /// The same, and holds about this much of each shard's changes.
     pub fn with_room(cursor: Cursor, room_bytes: usize) -> Self {
-        let shard = |id| Shard {
+        let shard = |at: usize, id| Shard {
+            first_resolver: cursor.resolvers.get(at).copied().unwrap_or(Resolver::UNKNOWN),
             seen: cursor.seen.get(&id).copied().unwrap_or_default(),
             block: cursor.blocks.iter().find(|(of, _)| *of == id).map(|&(_, block)| block),
             ..Shard::new(cursor.passed(), Timestamp::default())
         };
-        let shards = cursor.shards().map(|id| (id, shard(id))).collect();
+        let shards = cursor.shards().enumerate().map(|(at, id)| (id, shard(at, id))).collect();
         let lacks_own = cursor.timestamp != Cursor::end_of(cursor.timestamp.counter);
         Self { cursor, shards, is_verified: false, lacks_own, is_rescoped: false, latest: 0, room_bytes }
     }
@@ -207,6 +236,7 @@ impl Merge {
         if !shard.want.is_past(stretch.from) || stretch.to.index < shard.want.after {
             return Ok(());
         }
+        shard.note_resolver(&stretch)?;
         let Cursor { timestamp: position, member, .. } = self.cursor;
         for (mut change, bytes) in changes {
             let timestamp = change.timestamp;
@@ -277,6 +307,10 @@ impl Merge {
         self.cursor.seen.clear();
         let block = |(id, change): &(ShardId, Change)| Some((*id, self.shards[id].lineage.at(change.index)?));
         self.cursor.blocks = parts.iter().find_map(block).into_iter().collect();
+        let resolver = |shard: &mut Shard| shard.resolver_of(timestamp.counter);
+        if !self.shards.values_mut().map(resolver).eq(self.cursor.resolvers.iter().copied()) {
+            self.cursor.resolvers = self.shards.values_mut().map(resolver).collect();
+        }
         Ok(Some(Commit { timestamp, parts, cursor: self.cursor.clone() }))
     }
 
@@ -287,6 +321,7 @@ impl Merge {
             self.cursor.seen = self.shards.iter().map(|(&id, shard)| (id, shard.seen)).collect();
             let block = |(&id, shard): (_, &Shard)| Some((id, shard.lineage.at(shard.seen.index)?));
             self.cursor.blocks = self.shards.iter().filter_map(block).collect();
+            self.cursor.resolvers = Arc::default();
         }
     }
 
@@ -306,6 +341,12 @@ impl Merge {
         }
         if self.is_rescoped {
             let Some(scope) = self.scope() else { return Ok(false) };
+            if !self.cursor.resolvers.is_empty() {
+                let known =
+                    BTreeMap::from_iter(self.cursor.shards().zip(self.cursor.resolvers.iter().copied()));
+                let resolver = |id| known.get(id).copied().unwrap_or(Resolver::UNKNOWN);
+                self.cursor.resolvers = self.shards.keys().map(resolver).collect();
+            }
             (self.cursor.scope, self.is_rescoped) = (Arc::new(scope), false);
         }
         Ok(true)

@@ -126,6 +126,7 @@ impl Applier<'_> {
         match job {
             Job::Apply(index, deliveries, stretch) => {
                 self.records = stretch.is_some();
+                self.recorder.begin(stretch.as_deref());
                 let (node, was_dirty) = (&self.store.node, self.writer.dirty_bytes() > DIRTY_BYTES);
                 node.state().transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
                 let began_us = node.now_us();

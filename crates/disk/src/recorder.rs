@@ -35,6 +35,14 @@ impl Recorder {
         Self { log, writer: None, stretch: None, body: Vec::new(), has_gap: false, may_have_frames: true }
     }
 
+    /// Comes before the changes of a stretch. Each ballot begins a new frame.
+    #[inline]
+    pub fn begin(&mut self, next: Option<&Stretch>) {
+        if self.stretch.as_ref().zip(next).is_some_and(|(last, next)| last.ballot != next.ballot) {
+            self.write();
+        }
+    }
+
     pub fn add(&mut self, change: &Change) {
         encode(change, &mut self.body);
     }

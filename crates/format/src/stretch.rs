@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Index, OriginTag};
+use crate::{Ballot, Index, OriginTag};
 
 /// A request to a leader, for an [`Entry::Tick`](crate::Entry::Tick).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,4 +45,7 @@ pub struct Stretch {
     pub token_floor_ms: u64,
     /// The last [nonce](Tick::nonce) that this process has applied.
     pub nonce: u64,
+    /// The ballot of its last block. It only tells the host where to begin a new frame.
+    #[serde(skip)]
+    pub ballot: Ballot,
 }

@@ -12,7 +12,7 @@ use crate::channels::Backlog;
 use crate::context::Context;
 use crate::group::Group;
 use crate::warming::{BATCH, warm_shared};
-use crate::{Checkpoint, Effect, Event, Index, Position, TimeReading};
+use crate::{Checkpoint, Delivery, Effect, Event, Index, Limits, Position, TimeReading};
 
 /// The entries that this leader has logged and the transaction table has not applied yet, already decoded.
 #[derive(Clone, Debug, Default)]
@@ -120,9 +120,24 @@ impl ApplyQueue {
         self.more_wanted = true;
     }
 
+    /// Gives the host these deliveries, and the stretch that ends with them. `applied` is the applied index from before them.
+    #[inline]
+    fn hand_over(&mut self, applied: Index, deliveries: Vec<Delivery>, must_cut: bool, cx: &mut Context) {
+        let (index, was_recording) = (self.txn_table.position.index, self.recording.is_on);
+        let stretch = self.recording.cut(&self.txn_table, deliveries.len(), must_cut, cx);
+        if !deliveries.is_empty() {
+            (self.applied, self.handed) = (applied, index);
+            self.unapplied.push_back((index, deliveries.iter().map(|delivery| delivery.cost_bytes).sum()));
+        }
+        if !deliveries.is_empty() || stretch.is_some() || (was_recording && !self.recording.is_on) {
+            cx.emit(Effect::Apply { index, deliveries, stretch });
+        }
+    }
+
     /// `logged` is what this replica has logged as leader, which need not be decoded again.
     pub fn advance(&mut self, group: &Group, logged: &mut LoggedEntries, cx: &mut Context) {
-        let (log, limits) = (group.log(), &cx.settings.limits);
+        let (log, Limits { block_bytes, backlog_bytes, .. }) = (group.log(), &cx.settings.limits);
+        let (max_log_bytes, max_cost_bytes) = (4 * block_bytes, backlog_bytes / 2);
         let applied = self.applied();
         let (mut deliveries, mut skipped, mut cost_bytes) = (Vec::new(), Vec::new(), 0);
         let (queued_from, queued_bytes) = match std::mem::take(&mut self.more_wanted) {
@@ -132,12 +147,16 @@ impl ApplyQueue {
         while self.txn_table.position.index < group.commit()
             && !group.awaits_snapshot()
             && (deliveries.is_empty() && self.applied >= self.handed
-                || log.bytes_between(queued_from, self.txn_table.position.index) < 4 * limits.block_bytes
-                    && queued_bytes + cost_bytes < limits.backlog_bytes / 2)
+                || log.bytes_between(queued_from, self.txn_table.position.index) < max_log_bytes
+                    && queued_bytes + cost_bytes < max_cost_bytes)
         {
+            let position = log.position(self.txn_table.position.index + 1);
+            // A reader must see which ballot has resolved each timestamp.
+            if position.ballot != self.txn_table.position.ballot && self.txn_table.records() {
+                self.hand_over(applied, std::mem::take(&mut deliveries), true, cx);
+            }
             let first = deliveries.len();
             let (mut published, state) = (Vec::new(), self.txn_table.shard_state.clone());
-            let position = log.position(self.txn_table.position.index + 1);
             if logged.0.front().is_some_and(|(first, _)| *first == position) {
                 let entries = std::iter::from_fn(|| logged.pop_at(position));
                 self.txn_table.absorb(position, entries, &mut deliveries, &mut skipped, &mut published);
@@ -179,15 +198,7 @@ impl ApplyQueue {
             || group.retention.owes_checkpoint(self.checkpoint, index)
             || group.full_disks_need_checkpoint(self.checkpoint, index, cx);
         // A restart goes on from a checkpoint, so a stretch must end there.
-        let was_recording = self.recording.is_on;
-        let stretch = self.recording.cut(&self.txn_table, deliveries.len(), due, cx);
-        if !deliveries.is_empty() {
-            (self.applied, self.handed) = (applied, index);
-            self.unapplied.push_back((index, cost_bytes));
-        }
-        if !deliveries.is_empty() || stretch.is_some() || (was_recording && !self.recording.is_on) {
-            cx.emit(Effect::Apply { index, deliveries, stretch });
-        }
+        self.hand_over(applied, deliveries, due, cx);
         if due && index > self.checkpoint && !group.awaits_snapshot() {
             (self.checkpoint, self.checkpoint_wanted, self.unsaved_bytes) = (index, false, 0);
             cx.emit(Effect::Checkpoint(self.txn_table.checkpoint(log.history())));

@@ -3,13 +3,14 @@
 //! A shard records only while somebody reads. A reader's **tick** says in the log until when, so all replicas start and stop together.
 //! It also raises the shard's clock, so that the [resolved timestamp](Stretch::resolved) of an idle shard keeps up with the others.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use skein_data::{Ownership, ShardState};
 
 use super::{Entry, Env, Scheduler, TxnTable};
 use crate::context::Context;
-use crate::{Stretch, Tick};
+use crate::{Stretch, Tick, TxnId};
 
 /// No tick raises a clock beyond this, which leaves room for every timestamp that will ever be proposed.
 const MAX_TICK: u64 = 1 << 62;
@@ -39,8 +40,8 @@ pub(super) struct Recording {
     pub is_on: bool,
     /// The state by which `last` says whether the shard has slots.
     slots: Option<Arc<ShardState>>,
-    /// The calls and deliveries since the open transactions were last searched, which pay for the next search.
-    credit: usize,
+    /// The transactions that were open at the last search, with the counters of their proposals. The earliest comes last.
+    oldest: Vec<(u64, TxnId)>,
 }
 
 impl Recording {
@@ -49,8 +50,20 @@ impl Recording {
             last: Stretch { to: table.edge(), ..Stretch::default() },
             is_on: table.records(),
             slots: None,
-            credit: 0,
+            oldest: Vec::new(),
         }
+    }
+
+    /// The same as [`TxnTable::resolved`], but no transaction is in more than one search. Later proposals have larger counters.
+    fn resolved(&mut self, table: &TxnTable, cx: &mut Context) -> u64 {
+        while self.oldest.pop_if(|(_, id)| !table.open.contains_key(id)).is_some() {}
+        if let Some((counter, _)) = self.oldest.last() {
+            return counter - 1;
+        }
+        cx.count_steps(table.open.len());
+        self.oldest.extend(table.open.iter().map(|(&id, proposed)| (proposed.timestamp.counter, id)));
+        self.oldest.sort_unstable_by_key(|&open| Reverse(open));
+        table.resolved()
     }
 
     /// The stretch since the last one, if the shard records. Without deliveries or other news there is none, unless one `is_needed`.
@@ -68,11 +81,7 @@ impl Recording {
             return None;
         }
         let mut next = Stretch { from: self.last.to, to: table.edge(), nonce: table.nonce, ..self.last };
-        self.credit += 1 + deliveries;
-        if self.credit >= table.open.len() / 4 {
-            cx.count_steps(table.open.len());
-            (next.resolved, self.credit) = (table.resolved(), 0);
-        }
+        (next.resolved, next.ballot) = (self.resolved(table, cx), table.position.ballot);
         if deliveries == 0
             && !is_needed
             && (next.resolved, next.nonce) == (self.last.resolved, self.last.nonce)

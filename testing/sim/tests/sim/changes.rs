@@ -70,3 +70,15 @@ fn a_shard_that_dies_during_a_mark_does_not_stop_the_others() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_replica_that_catches_up_ends_a_stretch_with_each_ballot() -> TestResult {
+    let mut cluster = recording()?;
+    cluster.call("s1a", "set x0 first")?;
+    cluster.world.crash(node("s0a")?, 100);
+    cluster.run(1_000 * DELAY_US)?;
+    cluster.call("s1a", "set x0 second")?;
+    cluster.world.start(node("s0a")?);
+    cluster.run(1_000 * DELAY_US)?;
+    check(cluster)
+}

@@ -306,6 +306,34 @@ fn no_cursor_from_an_undone_history_can_be_resumed() {
     assert_eq!(Lines::resume(&cluster, &before).transaction(), json!([set("seat", "bob")]));
 }
 
+#[test]
+fn a_transactions_cursor_outlasts_failovers_but_not_the_rollback_of_another_shard() {
+    let cluster = Cluster::start(2);
+    let (start, keys) = (Lines::start(&cluster).stop(), [0, 1].map(|shard| cluster.key(shard, "n")));
+    let cursors = || {
+        let mut feed = Lines::resume(&cluster, &start);
+        [(); 2].map(|()| (feed.transaction(), feed.cursor.clone()))
+    };
+    let [_, (_, undone)] = cluster.roll_back_some_after(&["s1a", "s1b", "s1c"], || {
+        for value in 0..2 {
+            assert_eq!(cluster.ask("s0a", &[format!("MSET {} {value} {} {value}", keys[0], keys[1])]), ok());
+        }
+        let first = cursors();
+        for fault in [Fault::Kill, Fault::Restart] {
+            cluster.ids().into_iter().for_each(|id| cluster.fault(fault, id));
+        }
+        assert_eq!(cursors(), first);
+        assert_eq!(Lines::resume(&cluster, &first[0].1).transaction(), first[1].0);
+        first
+    });
+    let mut feed = Lines::resume(&cluster, &undone);
+    eventually("the feed to fail", || {
+        feed.lines.try_iter().for_each(|line| assert!(line.contains(&undone), "it goes on with {line}"));
+        feed.process.try_wait().unwrap().is_some()
+    });
+    fails_saying(&mut from(&cluster, &undone), "rolled back");
+}
+
 /// The shard's clock is ahead of the wall clock, as after that was set back. Both histories then count through the same timestamps.
 #[test]
 fn a_rollback_is_noticed_although_the_timestamps_repeat() {

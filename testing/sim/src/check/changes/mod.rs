@@ -28,6 +28,11 @@ pub(crate) struct Changes {
     token_floors_ms: BTreeMap<ShardId, u64>,
 }
 
+/// Whether `other` shows that `stretch` has blocks of two ballots.
+fn spans_ballots(stretch: &Stretch, other: &Stretch) -> bool {
+    (stretch.from.index + 1..=stretch.to.index).contains(&other.to.index) && other.ballot != stretch.ballot
+}
+
 impl Changes {
     /// Called once for each delivery of each shard, before `store` has its writes.
     pub fn on_delivery(&mut self, shard: ShardId, delivery: &Delivery, writes: &[Write], store: &impl View) {
@@ -47,6 +52,13 @@ impl Changes {
                     Invariant::Changes,
                     "{machine:?} records without an origin"
                 );
+                let differs = |other: &&Stretch| {
+                    (other.to.index == stretch.to.index && other.resolved != stretch.resolved)
+                        || spans_ballots(stretch, other)
+                        || spans_ballots(other, stretch)
+                };
+                let other = stretches.iter().find(differs);
+                ensure!(other.is_none(), Invariant::Changes, "a cursor differs by {stretch:?} and {other:?}");
                 self.ends.insert(process_id, stretch.to.index);
                 stretches.push(**stretch);
             }
