@@ -17,6 +17,7 @@ mod disks;
 mod failover;
 mod feed;
 mod folders;
+mod forced;
 mod foreign;
 mod founding;
 #[cfg(target_os = "linux")]
