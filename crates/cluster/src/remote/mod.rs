@@ -7,6 +7,7 @@ mod claims;
 mod diagnostics;
 mod differences;
 mod http;
+mod known_map;
 mod levels;
 mod moves;
 mod resizing;
@@ -65,9 +66,31 @@ impl RemoteCluster {
         Ok(Self { config: parse_config(&body, client)?, credentials })
     }
 
+    /// The same without the client port, which an overloaded node holds back. It works if the node's ports are laid out as by default.
+    pub fn discover_by_http(
+        client: &Address,
+        credentials: Option<Credentials>,
+        timeout: Duration,
+    ) -> Option<Self> {
+        let address = client.of_spare();
+        let body = http::call(&address, credentials.as_ref(), Method::GET, "/config", timeout).ok()?;
+        let config = parse_config(&body, client).ok()?;
+        let fits =
+            config.nodes().any(|(_, it)| (it.client.port, it.http.port) == (client.port, address.port));
+        fits.then_some(Self { config, credentials })
+    }
+
     /// The config that a node runs with. This needs no client connection, which an overloaded node may hold back.
     pub fn config_of(&self, node: &NodeConfig, timeout: Duration) -> Result<Config, Error> {
         parse_config(&self.call(node, Method::GET, "/config", timeout)?, &node.http)
+    }
+
+    /// The same for several nodes at once, unless they are slow.
+    pub(crate) fn configs_of(&self, nodes: &[&NodeReport]) -> Result<Vec<Option<Config>>, Error> {
+        let (addresses, credentials) =
+            (nodes.iter().map(|node| node.http.clone()).collect(), self.credentials.as_ref());
+        let bodies = http::call_all(addresses, credentials, Method::GET, "/config", ClusterStatus::TIMEOUT)?;
+        Ok(nodes.iter().zip(bodies).map(|(node, body)| parse_config(&body.ok()?, &node.http).ok()).collect())
     }
 
     /// A node's metrics, in Prometheus's text format.

@@ -1,8 +1,10 @@
 //! The state machine of one client connection: which request runs next, and when to stop reading.
 
 mod blocked;
+mod catching_up;
 mod combine;
 mod counting;
+mod group_look;
 mod overdue;
 mod pace;
 mod pages;
@@ -11,6 +13,7 @@ mod reading;
 mod reporting;
 mod scripts;
 mod sharing;
+mod stock;
 mod subscribed;
 mod waiting;
 mod warming;
@@ -200,6 +203,11 @@ impl Session {
         if self.phase == Phase::Open {
             self.phase = Phase::InputEnded;
         }
+    }
+
+    /// Has its pipeline refuse every write without a token that has yet to start.
+    pub fn refuse_writes(&mut self, why: &'static str) {
+        self.pipeline.refusal = Some(why);
     }
 
     /// Whether to read from the client. The input stays bounded only if this is heeded before every read.

@@ -10,9 +10,10 @@ use crate::socket::Progress;
 const SECOND_US: u64 = 1_000_000;
 const COMMITTED: Reply = Ok(Answer::Committed(Vec::new()));
 
-/// Takes all output, and has no input.
+/// Takes all output.
 #[derive(Default)]
 struct Sink {
+    input: VecDeque<u8>,
     is_closed: bool,
     /// The output, if it is kept. Only then does the kernel tell how much has been acknowledged.
     output: Option<Vec<u8>>,
@@ -21,15 +22,16 @@ struct Sink {
 
 impl Socket for Sink {
     fn is_readable(&self) -> bool {
-        self.is_closed
+        self.is_closed || !self.input.is_empty()
     }
 
     fn has_hung_up(&self) -> bool {
         self.is_closed
     }
 
-    fn read_up_to<'a>(&mut self, _: usize, _: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
-        Ok((!self.is_closed).then_some(&[]))
+    fn read_up_to<'a>(&mut self, most: usize, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
+        let count = io::Read::read(&mut self.input, &mut buffer[..most])?;
+        Ok((count > 0 || !self.is_closed).then_some(&buffer[..count]))
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -428,7 +430,8 @@ fn a_second_after_a_close_only_writes_without_a_token_are_refused() {
     {
         let mut frontend = clients();
         connect(&mut frontend, input);
-        frontend.clients[0].socket = Sink { is_closed, output: Some(Vec::new()), is_deaf: false };
+        frontend.clients[0].socket =
+            Sink { is_closed, output: Some(Vec::new()), is_deaf: false, ..Sink::default() };
         let started = (0..10).flat_map(|turn| {
             frontend.on_polled(1_100_000 + turn);
             take_up(&mut frontend, 1_100_000 + turn)
@@ -451,7 +454,7 @@ fn a_write_behind_late_replies_starts_only_if_its_client_has_stayed_to_acknowled
             &mut frontend,
             "CLIENT SETNAME bulk-load\r\nGET k\r\nUNWATCH\r\nGET k\r\nUNWATCH\r\nSET k v\r\n",
         );
-        frontend.clients[0].socket = Sink { is_closed, output: Some(Vec::new()), is_deaf };
+        frontend.clients[0].socket = Sink { is_closed, output: Some(Vec::new()), is_deaf, ..Sink::default() };
         let mut started = take_up(&mut frontend, 1);
         for now_us in [1_500_000, later_us] {
             frontend.on_polled(now_us);
@@ -491,4 +494,50 @@ fn the_time_that_a_write_has_waited_counts_against_its_limit() {
         let (ticket, attempt) = receive(&mut frontend, now_us).remove(0);
         assert_eq!(frontend.prepare(ticket, attempt, now_us).unwrap().taken_up_us(), Some(taken_up_us));
     }
+}
+
+/// Serves the only connection for as long as it lasts, and returns what it was sent.
+fn serve(frontend: &mut Clients<Node>, answer: &Reply) -> String {
+    let mut output = Vec::new();
+    for _ in 0..100_000 {
+        for (ticket, attempt) in receive(frontend, 1) {
+            if frontend.prepare(ticket, attempt, 1).is_some() {
+                frontend.reply(ticket, answer.clone(), 1);
+            }
+        }
+        let Some(Client { session, .. }) = frontend.clients.get_mut(0) else {
+            return String::from_utf8(output).unwrap();
+        };
+        output.extend(session.output());
+        session.consume(session.output().len());
+        frontend.flush(1);
+    }
+    panic!("it stays open")
+}
+
+#[test]
+fn a_client_that_half_closes_behind_a_pop_is_told_that_it_has_taken_nothing() {
+    let mut frontend = clients();
+    connect(&mut frontend, "BLPOP jobs 1\r\nPING\r\n");
+    frontend.clients[0].socket.is_closed = true;
+    let replies = serve(&mut frontend, &Ok(Answer::Committed(vec![(0, Output::Type(ValueType::List))])));
+    assert!(replies.starts_with("-REFUSED") && replies.ends_with("+PONG\r\n"), "{replies}");
+}
+
+#[test]
+fn a_pipeline_that_outlasts_a_stop_is_answered_to_its_end() {
+    let mut frontend = clients();
+    connect(&mut frontend, "");
+    frontend.clients[0].socket.input = "SET k v\r\n".repeat(20_000).into_bytes().into();
+    let first = (0..10).flat_map(|_| take_up(&mut frontend, 1)).last().unwrap();
+    frontend.close(Closing::WhenAnswered);
+    frontend.reply(first, COMMITTED, 1);
+    let replies = serve(&mut frontend, &COMMITTED);
+    assert_eq!(replies.lines().count(), 20_000);
+    assert!(
+        replies
+            .lines()
+            .skip_while(|&line| line == "+OK")
+            .all(|line| line == "-REFUSED this node is stopping")
+    );
 }

@@ -108,7 +108,7 @@ impl Scheduler {
             // Nor does a pipeline lose by its late vote, as long as its other shards are only slow.
             let waits_for_other_disks = || {
                 open.part.sharing().is_some()
-                    && open.program.is_none()
+                    && open.part.others.is_none()
                     && matches!(open.progress.phase(), Phase::Tentative(_))
                     && open.others().all(|shard| env.directory.suspected_us(shard, env.cx).is_none())
             };

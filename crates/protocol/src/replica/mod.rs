@@ -3,6 +3,7 @@
 mod changes;
 mod slots;
 mod succession;
+mod suspension;
 mod warming;
 mod wiring;
 
@@ -270,6 +271,11 @@ impl Replica {
     /// Says that the disk is too small for a reserve whose margin holds every transaction, and how large the margin is.
     pub fn set_small_margin(&mut self, bytes: u64) {
         self.group.full_disks.set_small_margin(bytes);
+    }
+
+    /// Says whether most of a full disk's reserve is left. That needs level 3.
+    pub fn set_slack(&mut self, has_slack: bool) {
+        self.group.full_disks.has_own_slack = has_slack;
     }
 
     /// Says whether the disk is down to its reserve, which must be kept for deleting data.

@@ -6,8 +6,8 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,8 @@ use super::learners::CurrentLearner;
 use super::length_prefix::{frame, line, read_frame, read_line, send};
 use super::link_task::LinkTask;
 use super::names::Names;
-use super::{config_fetch, preauth, revocations};
+use super::preauth::{OTHER_USER, Rejection};
+use super::{config_fetch, local_users, preauth, revocations};
 use crate::clock;
 use crate::error::Error;
 use crate::levels::mismatch;
@@ -109,6 +110,7 @@ pub(crate) struct Connector {
     stats: Arc<Stats>,
     shutdown: Shutdown,
     partition: AtomicU8,
+    is_hidden: AtomicBool,
     learner: CurrentLearner,
 }
 
@@ -132,6 +134,7 @@ impl Connector {
             stats,
             shutdown,
             partition,
+            is_hidden: false.into(),
             learner: CurrentLearner::default(),
         }
     }
@@ -141,6 +144,15 @@ impl Connector {
         if self.is_cut() {
             tracing::info!("cut off by an injected fault");
         }
+    }
+
+    /// A hidden node dials nobody, since a handshake tells of it. That ends if it is dialled.
+    pub fn set_hidden(&self, is_hidden: bool) {
+        self.is_hidden.store(is_hidden, Relaxed);
+    }
+
+    pub fn is_hidden(&self) -> bool {
+        self.is_hidden.load(Relaxed)
     }
 
     pub fn is_cut(&self) -> bool {
@@ -172,6 +184,7 @@ impl Connector {
     /// [`ErrorKind::PermissionDenied`] means that one of the two turned the other away.
     pub async fn open(self: &Arc<Self>, to: NodeId, purpose: Purpose) -> io::Result<Stream> {
         let wanted = match purpose {
+            _ if self.is_hidden() && to != self.membership.me => return Err(ErrorKind::NotConnected.into()),
             _ if to != self.membership.me => self.membership.config_of(to),
             Purpose::Ping => self.membership.own().clone(),
             _ => self.membership.predecessor().ok_or(ErrorKind::NotConnected)?.clone(),
@@ -191,7 +204,7 @@ impl Connector {
             let tcp = TcpStream::connect(&*self.names.resolve(&wanted.peer).await?).await?;
             let mut stream = match &self.keys {
                 Some(keys) => keys.dial(identity(to, wanted.generation), tcp).await?,
-                None => Stream::Left(tcp),
+                None => local_users::check_listener(&tcp).map(|()| Stream::Left(tcp))?,
             };
             send(&mut stream, &[&MAGIC[..], &line(&hello), &self.encode_successors()].concat()).await?;
             let why = read_line(&mut stream).await?;
@@ -340,8 +353,11 @@ impl Connector {
 
     /// The listener's side of [`open`](Self::open).
     pub async fn greet(self: &Arc<Self>, tcp: TcpStream) -> io::Result<(Hello, Stream)> {
-        let not_tls = line(b"it is locked and this node is not; give every node --keys");
-        let mut stream = preauth::secure(self.keys.as_deref(), Port::Peers, tcp, &not_tls).await?;
+        let explain = |why| match why {
+            Rejection::NotTls => line(b"it is locked and this node is not; give every node --keys"),
+            Rejection::OtherUser => line(OTHER_USER.as_bytes()),
+        };
+        let mut stream = preauth::secure(self.keys.as_deref(), Port::Peers, tcp, explain).await?;
         let mut magic = [0; MAGIC.len()];
         stream.read_exact(&mut magic).await?;
         if magic == config_fetch::MAGIC {
@@ -384,6 +400,10 @@ impl Connector {
         successors: &[u8],
         mut stream: Stream,
     ) -> io::Result<(Hello, Stream)> {
+        if self.is_hidden() && hello.generations.1 != self.membership.own().generation {
+            return Err(ErrorKind::NotConnected.into());
+        }
+        self.set_hidden(false);
         // A replaced server is no longer trusted, and must not be able to name successors.
         let mut is_bound = true;
         if !self.is_replaced(&hello) {

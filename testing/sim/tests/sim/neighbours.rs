@@ -163,3 +163,24 @@ fn a_write_of_several_shards_is_never_withdrawn_in_part() -> TestResult {
     }
     Ok(())
 }
+
+/// Blocking pops share a transaction once their pipeline is 0.1 s behind.
+#[test]
+fn a_withdrawn_pop_is_refused_and_takes_nothing() -> TestResult {
+    let mut was_partial = false;
+    for ago_ms in (100..220).step_by(LINK_MS as usize) {
+        let pushes = ["b", "a"].map(|key| format!("RPUSH {key}{}\r\n", " x".repeat(30))).concat();
+        let mut stage =
+            Stage::sending("s1b", &(pushes + &"BLPOP b 0\r\nCLIENT ID\r\nBLPOP a 0\r\n".repeat(30)), ago_ms)?;
+        stage.pause(&FAILING, 1_000)?;
+        stage.run(4_000)?;
+        let replies = stage.sessions.replies(stage.client);
+        ensure(replies.len() == 92, (ago_ms, replies))?;
+        let popped =
+            ["*2 $1 b", "*2 $1 a"].map(|key| replies.iter().filter(|it| it.text.starts_with(key)).count());
+        let left = [stage.ask("s1c", "LLEN b")?, stage.ask("s1c", "LLEN a")?];
+        ensure(left == popped.map(|count| format!(":{}", 30 - count)), (ago_ms, popped, &left))?;
+        was_partial |= popped[0] < 30 && popped[1] == 30;
+    }
+    ensure(was_partial, "no pop was withdrawn")
+}
