@@ -16,14 +16,8 @@ use super::source::Source;
 /// A replica that takes this much longer to answer than its peers counts as down.
 const STRAGGLER: Duration = Duration::from_secs(3);
 
-/// The queries for the files that a server has got from its peers, and for those that it has recorded.
-const PARTS: [&str; 2] = ["?earlier", OWN];
-const OWN: &str = "";
-
-/// The block at which a file begins.
-fn start_of(contents: &[u8]) -> Option<u64> {
-    Some(Head::decode(contents)?.0.stretch.from.index)
-}
+/// The queries for the files of a log that a successor has got from its peers, and for those that it has recorded.
+const PARTS: [&str; 2] = ["?earlier", ""];
 
 /// Keeps the reason of a failure that another node may make up for.
 fn bear<T>(result: Result<T, Miss>, reason: &mut String) -> Result<Option<T>, FeedError> {
@@ -58,19 +52,11 @@ impl Source {
         let (log, mut starts, mut reason) =
             (format!("{}/{shard}", directory.cluster), Vec::new(), String::new());
         for node in self.answering(directory.holders(shard)).await? {
-            for part in PARTS {
-                let first = bear(self.file(&log, (node, part), 0).await, &mut reason)?.flatten();
-                starts.extend(
-                    first.and_then(|(_, contents)| Some((start_of(&contents)?, node != successor, node))),
-                );
-            }
+            let start = bear(self.start_of(&log, node).await, &mut reason)?.flatten();
+            starts.extend(start.map(|start| (start, node != successor, node)));
         }
         let Some((_, true, holder)) = starts.into_iter().min() else { return Ok(()) };
-        for part in PARTS {
-            let copied = bear(self.copy_log(&log, (holder, part), successor).await, &mut reason)?;
-            copied.ok_or_else(|| FeedError::Unreachable(reason.clone()))?;
-        }
-        Ok(())
+        bear(self.copy_log(&log, holder, successor).await, &mut reason)?.ok_or(FeedError::Unreachable(reason))
     }
 
     /// Those of these nodes that are up, and at least one.
@@ -93,15 +79,14 @@ impl Source {
     async fn hand_over_log(&self, log: &str, holders: &[&str], heirs: &[&str]) -> Result<(), FeedError> {
         let (mut starts, mut reason) = (Vec::new(), String::new());
         for &holder in holders {
-            if let Some(file) = bear(self.file(log, (holder, OWN), 0).await, &mut reason)? {
-                starts.push((file.and_then(|(_, contents)| start_of(&contents)).unwrap_or(u64::MAX), holder));
-            }
+            let start = bear(self.start_of(log, holder).await, &mut reason)?;
+            starts.extend(start.map(|start| (start.unwrap_or(u64::MAX), holder)));
         }
         starts.sort_unstable();
         let (mut turns, mut is_saved) = (starts.iter().cycle().peekable(), false);
         for heir in heirs {
             let Some((_, holder)) = turns.peek() else { break };
-            if bear(self.copy_log(log, (holder, OWN), heir).await, &mut reason)?.is_some() {
+            if bear(self.copy_log(log, holder, heir).await, &mut reason)?.is_some() {
                 is_saved = true;
                 turns.next();
             }
@@ -109,13 +94,25 @@ impl Source {
         if is_saved { Ok(()) } else { Err(FeedError::Unreachable(reason)) }
     }
 
-    async fn copy_log(&self, log: &str, holder: (&str, &str), heir: &str) -> Result<(), Miss> {
+    /// The block at which a holder's log begins, unless it is empty.
+    async fn start_of(&self, log: &str, holder: &str) -> Result<Option<u64>, Miss> {
+        for part in PARTS {
+            if let Some((_, contents)) = self.file(log, (holder, part), 0).await? {
+                return Ok(Head::decode(&contents).map(|(head, _)| head.stretch.from.index));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn copy_log(&self, log: &str, holder: &str, heir: &str) -> Result<(), Miss> {
         // Later files take precedence, as after a restart. An interrupted command may have left some of another replica's.
-        let (base, mut next) = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64, 0);
-        for copy in base.. {
-            let Some((number, contents)) = self.file(log, holder, next).await? else { break };
-            self.ask(heir, Method::POST, &format!("/inherit/{log}/{copy}"), contents).await?;
-            next = number.saturating_add(1);
+        let mut copy = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        for part in PARTS {
+            let mut next = 0;
+            while let Some((number, contents)) = self.file(log, (holder, part), next).await? {
+                self.ask(heir, Method::POST, &format!("/inherit/{log}/{copy}"), contents).await?;
+                (next, copy) = (number.saturating_add(1), copy + 1);
+            }
         }
         Ok(())
     }

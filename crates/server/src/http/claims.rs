@@ -63,7 +63,7 @@ pub(super) async fn withdraw(
 ) -> Result<(), Failure> {
     let current = succession::current(&node);
     let is_other = current.claim.as_ref().is_none_or(|claim| claim.generation != generation);
-    if !is_other && node.membership.current().nodes().any(|(_, member)| member.generation == generation) {
+    if node.membership.current().nodes().any(|(_, member)| member.generation == generation) {
         return Err((StatusCode::CONFLICT, "its successor has just taken the place".to_owned()));
     }
     (is_other || succession::commit(&node, current.next(None)).await)
