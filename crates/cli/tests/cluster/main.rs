@@ -17,6 +17,7 @@ mod disks;
 mod failover;
 mod feed;
 mod folders;
+mod forced;
 mod foreign;
 mod founding;
 #[cfg(target_os = "linux")]
@@ -50,6 +51,7 @@ mod replies;
 mod returning;
 mod rollbacks;
 mod rolling;
+mod rust_client;
 mod scripts;
 #[cfg(target_os = "linux")]
 mod seals;
