@@ -49,6 +49,8 @@ pub struct Settings {
     /// The moves and the roster that the cluster knew of when an operator forced this shard to start. Its log may have lost them,
     /// and it serves no client until it has them again.
     pub required_moves: MapChanges,
+    /// The level that is active for moves.
+    pub level: skein_data::Level,
     /// Whether the founding shards serve no key before a restore has filled them.
     pub awaits_restore: bool,
     /// Whether any two nodes of the cluster have the same host.
@@ -88,6 +90,7 @@ impl Settings {
             kept_seals: Default::default(),
             seal_claim: None,
             required_moves: MapChanges::default(),
+            level: skein_data::Level::NEWEST,
             awaits_restore: false,
             shares_hosts: true,
             spares_links: false,

@@ -290,10 +290,13 @@ impl EventLoop {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
             Mail::Promote => self.replica.promote(),
-            Mail::Move(order, reply) => match self.replica.move_slots(order) {
-                Ok(()) => self.moved = Some(reply),
-                Err(error) => _ = reply.send(Err(error)),
-            },
+            Mail::Move(order, reply) => {
+                self.replica.set_level(self.handles.connector.membership.levels.get().active);
+                match self.replica.move_slots(order) {
+                    Ok(()) => self.moved = Some(reply),
+                    Err(error) => _ = reply.send(Err(error)),
+                }
+            }
             Mail::Tick(tick) => self.replica.tick(tick),
             Mail::Mark(shards, reply) => self.marking.extend(self.replica.make_mark(shards).zip(Some(reply))),
             Mail::Resize(change, reply) => _ = reply.send(self.replica.change_roster(&change)),

@@ -123,6 +123,8 @@ pub enum ControlOp {
         /// The version of the roster that it follows.
         after: u32,
     },
+    /// At the target: has it record its changes for so many milliseconds, as the source does. It needs [level 3](crate::Level::THIRD).
+    Record(u64),
 }
 
 impl ControlOp {
@@ -198,7 +200,7 @@ impl Control {
             ControlOp::Load { .. } | ControlOp::LastFlush(..) => vec![to],
             ControlOp::Mark(ref shards) | ControlOp::Resize(_, ref shards) => shards.clone(),
             ControlOp::Restore { ref shards, .. } | ControlOp::Evict { ref shards, .. } => shards.clone(),
-            ControlOp::Fill(..) => vec![to],
+            ControlOp::Fill(..) | ControlOp::Record(_) => vec![to],
             ControlOp::Cancel(_, shard) => vec![shard],
             ControlOp::Seal(_) | ControlOp::Drop { .. } | ControlOp::Adopt(_) => vec![from],
         }

@@ -194,7 +194,7 @@ impl Ownership {
         let (slots, is_source) = (handover.slots(), handover.from == self.shard);
         let named = |id: &MoveId| self.state.moving.filter(|moving| moving.id == *id);
         let fits = match action {
-            ControlOp::Mark(_) => true,
+            ControlOp::Mark(_) | ControlOp::Record(_) => true,
             ControlOp::Succession(next) => self.state.succession.leads_to(next),
             ControlOp::Restore { shards, next, .. } => {
                 self.state.restore.leads_to(*next)
@@ -267,7 +267,7 @@ impl Ownership {
             }
             ControlOp::LastFlush(..) => {}
             ControlOp::Cancel(..) => self.end_move(),
-            ControlOp::Mark(_) => {}
+            ControlOp::Mark(_) | ControlOp::Record(_) => {}
             ControlOp::Succession(ref next) => state.succession = next.clone(),
             ControlOp::Resize(ref next, _)
             | ControlOp::AdoptRoster(ref next)

@@ -36,6 +36,11 @@ impl Replica {
         unapplied.rev().find_map(last_in).unwrap_or_default()
     }
 
+    /// Says which level is active. A host must do so before each move.
+    pub fn set_level(&mut self, level: skein_data::Level) {
+        self.cx.settings.level = level;
+    }
+
     /// Starts to give slots to another shard. Unless that fails at once, one [`Event::Moved`](crate::Event::Moved) follows.
     pub fn move_slots(&mut self, order: MoveOrder) -> Result<(), MoveError> {
         self.mover.start(order, self.scheduler.as_ref(), &self.cx)
