@@ -8,7 +8,7 @@
 //! clocks' drift, to each deadline. So no key ends early. The flip waits until the target has passed the shifted time of the seal, so
 //! no lifetime grows.
 
-use skein_data::{Answer, Control, ControlOp, Export, Handover, Key, MoveId, Output, Rejection, Rows};
+use skein_data::{Answer, Control, ControlOp, Export, Handover, Key, Level, MoveId, Output, Rejection, Rows};
 use skein_format::DRIFT;
 
 use super::loads::Loads;
@@ -155,7 +155,7 @@ impl Attempt {
                 (self.id, self.phase) = (id as MoveId, Phase::AwaitingCheckpoint);
             }
             (_, Phase::Beginning) => return Err(MoveError::Busy),
-            // The target has the last flush now, or has had it.
+            // The target has the last flush now, or has had it, or it records.
             (_, Phase::Copying { .. } | Phase::CatchingUp { .. }) => {}
             // Nothing more is sent. The scheduler is about to deliver it.
             (Answer::Committed(_), _) => self.awaited = Some(Errand::MAX),
@@ -302,6 +302,11 @@ impl Attempt {
         } else if left_bytes > 0 || !self.loads.is_idle() || self.awaited.is_some() {
             return false;
         } else if rounds == 0 || (rounds < MAX_ROUNDS && pending_bytes > chunk_bytes as u64) {
+            // The ticks that go with each control can all be lost.
+            let table = tools.env.txn_table;
+            if rounds == 0 && table.records() && tools.env.cx.settings.level >= Level::THIRD {
+                self.send(ControlOp::Record(table.records_until_ms - table.window.now_ms), tools);
+            }
             self.phase = Phase::CatchingUp { rounds: rounds + 1, left_bytes: pending_bytes.max(1) };
         } else {
             (self.phase, self.sealing_us) = (Phase::Sealing, tools.env.cx.monotonic_us);

@@ -23,6 +23,11 @@ impl World {
         self.input(0, node, Input::Tick(Tick { at_least, keep_ms: KEEP_MS, nonce: 0 }));
     }
 
+    /// Whether a reader could get this shard's changes up to the last of any shard.
+    pub fn has_recorded_all(&self, shard: skein_data::ShardId) -> bool {
+        self.checkers.changes.as_ref().is_some_and(|changes| changes.has_resolved(shard))
+    }
+
     /// Has the node make a mark of all shards.
     pub fn make_mark(&mut self, node: NodeId) {
         self.trace(node, Topic::Fault, || "is asked for a mark".into());

@@ -21,6 +21,8 @@ pub struct Conditions {
     pub(crate) straggling_saves_percent: u64,
     pub(crate) straggling_stores_percent: u64,
     pub(crate) loss_percent: u64,
+    /// A kind of message that is always lost.
+    pub(crate) lost_kind: Option<&'static str>,
     pub(crate) repeat_percent: u64,
     /// Of the messages that are lost before they leave, the share that the host gives back.
     pub(crate) give_back_percent: u64,
@@ -41,6 +43,11 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    /// The same, but every message of this kind is lost.
+    pub fn losing(self, kind: &'static str) -> Self {
+        Self { lost_kind: Some(kind), ..self }
+    }
+
     /// Every message takes exactly `delay_us`, and nothing else takes any time.
     pub fn exact(delay_us: u64) -> Self {
         Self { delay_us, ..Self::default() }

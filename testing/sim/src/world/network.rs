@@ -129,7 +129,8 @@ impl World {
         let link = self.link_number(from, to);
         self.links[link].used = true;
         let receiver = self.counterpart(from, to).unwrap_or(to);
-        let lost = self.rng.percent(self.conditions.loss_percent);
+        let lost = self.rng.percent(self.conditions.loss_percent)
+            || self.conditions.lost_kind.is_some_and(|kind| kind == message.kind());
         if (lost || !self.can_reach(from, receiver)) && self.rng.percent(self.conditions.give_back_percent) {
             self.coverage.observe(Observation::MessageGivenBack);
             self.trace(from, Topic::Fault, || format!("gets back, for {to:?}: {}", trace::message(&message)));
