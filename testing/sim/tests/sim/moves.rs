@@ -45,6 +45,37 @@ fn stop_shard(cluster: &mut TestCluster, shard: u16, for_us: u64) -> TestResult 
 }
 
 #[test]
+fn a_target_records_changes_although_every_tick_is_lost() -> TestResult {
+    let conditions = skein_sim::world::Conditions::exact(DELAY_US).losing("tick");
+    let mut cluster = TestCluster::under(settings(2), conditions)?;
+    cluster.world.follow_changes();
+    // A leader's tick for its own shard is no message.
+    cluster.world.tick(node("s0a")?);
+    cluster.run(10 * DELAY_US)?;
+    ensure(move_slot(&mut cluster, "s0a", "n0", 1)?.is_ok(), "the move")?;
+    cluster.call("s1a", "add n0 1")?;
+    cluster.run(100 * DELAY_US)?;
+    ensure(cluster.world.has_recorded_all(1), "the target records nothing")
+}
+
+#[test]
+#[should_panic(expected = "a write to a moving slot took")]
+fn a_write_to_a_moving_slot_takes_at_most_twice_as_long() {
+    let longest_delays = || -> TestResult<u64> {
+        let (mut cluster, mut longest_us) = (TestCluster::new(settings(3))?, 0);
+        order(&mut cluster, "s0a", "n0", 1)?;
+        for _ in 0..40 {
+            let ticket = cluster.ask("s2b", "add n0 1, add n2 1")?;
+            cluster.wait_for(ticket)?;
+            longest_us = longest_us.max(cluster.committed_after_us(ticket)?);
+        }
+        Ok(longest_us / DELAY_US)
+    };
+    let delays = longest_delays().unwrap();
+    assert!(delays <= 8, "a write to a moving slot took {delays} delays");
+}
+
+#[test]
 fn only_the_moving_slot_pauses_and_briefly() -> TestResult {
     let mut cluster = TestCluster::new(settings(3))?;
     order(&mut cluster, "s0a", "n0", 1)?;
