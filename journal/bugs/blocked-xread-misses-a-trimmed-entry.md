@@ -1,6 +1,6 @@
 # A blocked `XREAD` misses an entry that is trimmed at once
 
-Status: open, and listed among the differences from Redis.
+Status: open for a reader that is slower than the writer, and listed among the differences from Redis.
 
 ## How it showed
 
@@ -10,10 +10,15 @@ A model testing clients sent `XADD` and `XTRIM` in one pipeline. Redis gives a b
 
 A waiter gets a hint, and then reads in a transaction of its own. That is strictly serializable: the read takes effect after the trim.
 
-## Options
+## What is fixed
 
-Only weighed, and not built. The hint could carry the entries, but hints come from one leader without proof that it still leads, and are lost in a failover. And a pipeline's commands share one transaction, so no state
-ever holds that entry. Serving waiters inside the writer's transaction would put them all in the log, and make each writer pay for its readers.
+An `XTRIM` or `XDEL` no longer shares the transaction of an earlier `XADD`, unless [its pipeline is behind](node-commands-split-a-pipeline.md). The hint leaves before the `XADD` has committed, so a healthy reader normally comes first.
+That costs such a pipeline a round. `a_blocked_reader_can_read_between_a_pipelines_addition_and_its_trim` tests it.
+
+## Options for the rest
+
+Only weighed, and not built. The hint could carry the entries, but hints come from one leader without proof that it still leads, and are lost in a failover. Nor could it say that a reader's other streams had nothing then.
+Making the trim wait for the reader would let any paused node hold up a healthy shard. Serving waiters inside the writer's transaction would put them all in the log, and make each writer pay for its readers.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # `PUBLISH` and `PUBSUB` count only one node's subscribers
 
-Status: open. The manual lists it, and a model reproduced it.
+Status: kept, since Redis promises no more of a cluster. The manual lists it, and a model reproduced it.
 
 ## How it shows
 
@@ -10,7 +10,10 @@ A client subscribes at one node, and another publishes at a second. The message 
 
 Only its own node knows of a subscription. A node asks a shard for the messages of whole slots, and names no channel or pattern.
 
-## Why it is open
+## Why it stays
+
+Redis's manual defines the reply in a cluster as the number of clients on the publisher's own node, and Skein's manual says the same. No exact total can be given without waiting for other nodes:
+a node that is cut off looks the same whether its subscribers have stayed or left. So one failed node would hold up every shard's `PUBLISH`, against promise 5.
 
 Two designs were weighed, and neither was built.
 
@@ -20,4 +23,4 @@ Two designs were weighed, and neither was built.
 
 ## Test
 
-`channels::publish_counts_the_subscribers_of_other_nodes` is expected to fail.
+`channels::each_node_counts_its_own_subscribers_and_all_get_the_message`.

@@ -12,7 +12,8 @@ It drew from the first batch after a random cursor. That nearly always began bef
 
 ## Fix
 
-It draws among the next 64 keys, across shards and round to the beginning. If it draws from a slot that it has not read to its end, it draws again from a random cursor there.
+It draws among the next 64 keys, across shards and round to the beginning. If it draws from a slot that it has not read to its end, it draws again from a random cursor there,
+and then likewise within the key's family. The same 1,500 draws now give 1,450 keys. The first attempt lacked the last step and gave 790, since the store sorts a slot by family and its test's stand-in did not.
 
 That is exact for up to 64 keys. A key of a crowded slot stays less likely than a lone one, since weighing slots would take a count of all keys for each call. Redis's own draw is not exact either.
 
@@ -22,4 +23,4 @@ Two in `crates/commands/src/random_key.rs`.
 
 ## Cost
 
-With under 64 keys it visits every shard. A crowded slot takes a second walk.
+With under 64 keys it visits every shard. A crowded slot takes up to four more walks.

@@ -1,6 +1,6 @@
 # A saved rejection can name a neighbouring command
 
-Status: open. Found by the model that fixed [the saved commits](finalize-scrambles-a-saved-answer.md).
+Status: no fix is possible. Found by the model that fixed [the saved commits](finalize-scrambles-a-saved-answer.md).
 
 ## How it showed
 
@@ -10,10 +10,13 @@ A block with `XINFO GROUPS` or `XINFO STREAM FULL` is rejected at level 1, and r
 
 The token saves the position of a step, and those commands have fewer steps at level 1. Unlike a commit, a rejection has no outputs that show its level.
 
-## Fix
+## Why no fix is possible
 
-None yet.
+One block can be declined by its second `REQUIRE` at level 1, or on other data by its first at level 2. Released programs save the same record for both, byte for byte, and the data may have changed since.
+The record's date does not help, since nodes change level at different moments and none notes when. Leaving the number out would break every client that reads `DECLINED n`.
+
+It ends an hour after a cluster has left level 1, and an upgrade from level 2 does not have it.
 
 ## Test
 
-One in `crates/commands/tests/session/levels/mod.rs`, which is expected to fail.
+`a_saved_rejection_can_fit_two_commands_and_stays_a_rejection` in `crates/commands/tests/session/levels/mod.rs` compares the two records.

@@ -2,9 +2,9 @@
 //!
 //! The first key after a random cursor is as likely as the gap before it is wide. So it draws among the next few dozen, going round to the
 //! beginning if need be. Keys with one hash tag share a slot, and one walk may not reach them all. If it draws one of those, it draws again
-//! from a random cursor within that slot.
+//! from a random cursor within that slot, and if need be once more within the key's family.
 
-use skein_data::{Blob, Walk, cursor_at, slot_of};
+use skein_data::{Blob, CURSOR_BITS_IN_FAMILY, CURSOR_BITS_IN_SLOT, KeySource, Walk, family_of, slot_of};
 
 const CANDIDATES: usize = 64;
 
@@ -14,6 +14,8 @@ pub(crate) struct Draw {
     /// A key that moves can escape both walks, so only this one shows that there is none.
     snapshot: Option<Walk>,
     most_names: Option<u32>,
+    /// Set once it draws only among cursors that differ in so many bits.
+    bits: Option<u32>,
     /// The key that was drawn last.
     pub key: Option<Blob>,
 }
@@ -25,6 +27,7 @@ impl Draw {
             round: None,
             snapshot: Some(all.clone().at_one_instant()),
             most_names: all.names_wanted,
+            bits: None,
             key: None,
         };
         let first = draw.begin(all);
@@ -50,11 +53,21 @@ impl Draw {
         }
         let snapshot = self.snapshot.take();
         let Some(last) = found.iter().take(CANDIDATES).next_back() else { return snapshot };
-        let neighbours = found.iter().skip(CANDIDATES).take_while(|name| slot_of(name) == slot_of(last));
-        let drawn = fastrand::usize(..found.len().min(CANDIDATES) + neighbours.count());
-        let slot = slot_of(self.key.insert(std::mem::take(found).swap_remove(drawn)));
-        let is_cut = snapshot.is_some() && has_more && rest.slot() == slot;
-        is_cut.then(|| self.begin(Walk { cursor: cursor_at(slot), end: cursor_at(slot + 1), ..rest.clone() }))
+        // Each pass ends its candidates with a whole group, and the next looks into that of the drawn key.
+        let bits = if self.bits.is_none() { CURSOR_BITS_IN_SLOT } else { CURSOR_BITS_IN_FAMILY };
+        let are_grouped = |one: &Blob, other: &Blob| {
+            slot_of(one) == slot_of(other)
+                && (bits == CURSOR_BITS_IN_SLOT || family_of(one) == family_of(other))
+        };
+        let neighbours = found.iter().skip(CANDIDATES).take_while(|name| are_grouped(name, last));
+        let drawn = &found[fastrand::usize(..found.len().min(CANDIDATES) + neighbours.count())];
+        let is_cut =
+            has_more && rest.source == KeySource::Store && are_grouped(drawn, &found[found.len() - 1]);
+        self.key = Some(drawn.clone());
+        found.clear();
+        let cursor = rest.cursor >> bits << bits;
+        (is_cut && cursor < rest.cursor && self.bits.replace(bits) != Some(bits))
+            .then(|| self.begin(Walk { cursor, end: cursor + (1 << bits), ..rest.clone() }))
     }
 }
 
@@ -67,8 +80,12 @@ mod tests {
     /// How often each name is drawn from a store that reads 1,000 rows at a time.
     fn counts(names: impl Iterator<Item = String>, draws: usize) -> BTreeMap<Blob, usize> {
         fastrand::seed(1);
-        let place =
-            |name: String| (cursor_at(slot_of(name.as_bytes())) + fastrand::u64(..cursor_at(1)), name.into());
+        let place = |name: String| {
+            let family =
+                xxhash_rust::xxh3::xxh3_64(family_of(name.as_bytes())) >> 48 << CURSOR_BITS_IN_FAMILY;
+            let first = skein_data::cursor_at(slot_of(name.as_bytes())) + family;
+            (first + fastrand::u64(..1 << CURSOR_BITS_IN_FAMILY), name.into())
+        };
         let (store, mut counts) = (BTreeMap::<u64, Blob>::from_iter(names.map(place)), BTreeMap::new());
         for _ in 0..draws {
             let ((mut draw, first), mut found) = (Draw::new(Walk::all(Some(1))), Vec::new());
@@ -92,6 +109,8 @@ mod tests {
 
     #[test]
     fn any_key_of_a_crowded_slot_can_be_drawn() {
-        assert!(counts((0..20_000).map(|number| format!("{{t}}{number}")), 2_000).len() > 1_800);
+        let names = (0..20_000).map(|number| format!("{}{{t}}{number}", ["seat", "fare"][number % 2]));
+        let counts = counts(names, 2_000);
+        assert!(counts.len() > 1_700 && counts.keys().any(|name| name.starts_with(b"seat")));
     }
 }

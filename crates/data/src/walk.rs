@@ -17,6 +17,15 @@ use crate::{Blob, Glob, KeySource, Output, SLOTS, ShardId, SlotMap, WalkResult};
 /// survive in clients whose numbers are floats.
 pub const CURSOR_BITS_IN_SLOT: u32 = 39;
 
+/// Within a slot, the keys of one [family](family_of) have cursors that differ only in so many bits.
+pub const CURSOR_BITS_IN_FAMILY: u32 = 23;
+
+/// The part of a key's name before any digit or tag.
+#[inline]
+pub fn family_of(name: &[u8]) -> &[u8] {
+    name.split(|&byte| byte == b'{' || byte.is_ascii_digit()).next().unwrap_or(name)
+}
+
 /// A walk that has found this much of names ends, however few they are.
 const ENOUGH_NAME_BYTES: usize = 1 << 20;
 

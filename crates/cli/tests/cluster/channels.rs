@@ -63,10 +63,12 @@ fn a_node_that_is_cut_off_from_a_channels_shard_disconnects_those_subscribers() 
 
 /// See `journal/bugs/publish-counts-only-one-nodes-subscribers.md`.
 #[test]
-#[should_panic(expected = "a subscriber was not counted")]
-fn publish_counts_the_subscribers_of_other_nodes() {
+fn each_node_counts_its_own_subscribers_and_all_get_the_message() {
     let cluster = Cluster::start(1);
     let mut subscriber = cluster.connect("s0b");
     subscriber.call("SUBSCRIBE b").unwrap();
-    assert_eq!(cluster.ask("s0a", &["PUBLISH b hello"]), Reply::Integer(1), "a subscriber was not counted");
+    for (id, count) in [("s0a", 0), ("s0b", 1), ("s0c", 0)] {
+        assert_eq!(cluster.ask(id, &[format!("PUBLISH b {id}")]), Reply::Integer(count));
+        assert_eq!(subscriber.receive().unwrap(), Reply::Array(["message", "b", id].map(text).into()));
+    }
 }

@@ -7,7 +7,7 @@
 //! - A [**batch**](Transaction::batch) keeps them apart, and each gets its own answer. It is used as soon as one unit needs that.
 
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{Op, Step, Transaction};
+use skein_data::{CollectionOp, Op, Step, StreamOp, Transaction};
 
 use crate::interpreter::Work;
 use crate::limits::{MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
@@ -34,6 +34,7 @@ struct Traits {
     is_script: bool,
     writes: bool,
     is_watch: bool,
+    adds_entries: bool,
 }
 
 impl Traits {
@@ -51,6 +52,7 @@ impl Traits {
             traits.needs_merge |= matches!(op, Op::Flush);
             traits.is_script |= matches!(op, Op::Eval(_));
             traits.writes |= op.writes();
+            traits.adds_entries |= adds_entry(op);
         }
         traits
     }
@@ -63,8 +65,18 @@ impl Traits {
             is_script: self.is_script || other.is_script,
             writes: self.writes || other.writes,
             is_watch: self.is_watch || other.is_watch,
+            adds_entries: self.adds_entries || other.adds_entries,
         }
     }
+}
+
+fn on_stream(op: &Op) -> Option<&StreamOp> {
+    let Op::Collection(op) = op else { return None };
+    if let CollectionOp::Stream(op) = &**op { Some(op) } else { None }
+}
+
+fn adds_entry(op: &Op) -> bool {
+    matches!(on_stream(op), Some(StreamOp::Add { .. }))
 }
 
 /// The units that have been chosen so far.
@@ -103,6 +115,13 @@ impl<'a> Combination<'a> {
 
     pub fn units(&self) -> usize {
         self.plans.len()
+    }
+
+    /// Whether `plan` trims a stream, or deletes from one, after the units so far have added to any.
+    pub fn could_lose_entries_to(&self, plan: &Plan) -> bool {
+        let removes =
+            |step: &Step| matches!(on_stream(&step.op), Some(StreamOp::Trim(_) | StreamOp::Delete(_)));
+        self.traits.adds_entries && plan.steps().iter().any(removes)
     }
 
     /// Goes past the next entry of the pipeline, which is answered after the transaction.

@@ -310,9 +310,16 @@ impl Pipeline {
         let mut combination = Combination::new(self.window.units(), !self.watches.is_empty(), node);
         for (at, entry) in self.queue.iter().enumerate() {
             let may_block = at >= stocked && entry.plan().is_some_and(|plan| plan.waiting.is_some());
+            // A blocked reader is woken, and reads, in less time than it takes to answer an `XADD` and send the next command.
+            let hides_entries = entry.plan().is_some_and(|plan| combination.could_lose_entries_to(plan))
+                && !self.is_behind(node);
             if entry.only_concerns_node() && self.is_behind(node) {
                 combination.pass();
-            } else if may_block || entry.delay.refusal().is_some() || !combination.add(&entry.work) {
+            } else if may_block
+                || hides_entries
+                || entry.delay.refusal().is_some()
+                || !combination.add(&entry.work)
+            {
                 break;
             }
             if entry.is_last {

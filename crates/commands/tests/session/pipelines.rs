@@ -139,7 +139,24 @@ fn a_given_ttl_that_changes_at_once_shares_no_transaction_with_that_of_another_s
     assert!(at_once <= 3 && soon <= 3 && later >= 200, "{at_once}, {soon}, {later}");
 }
 
-/// Redis serves the reader between the two commands.
+#[test]
+fn a_blocked_reader_can_read_between_a_pipelines_addition_and_its_trim() {
+    for removal in ["XTRIM s MAXLEN 0", "XDEL s 1-1"] {
+        let (mut memory, mut reader, mut writer) = (Memory::default(), Session::new(1), Session::new(2));
+        reader.receive(b"XREAD BLOCK 0 STREAMS s 0\r\n");
+        let (id, attempt) = reader.poll_request(&memory).unwrap();
+        memory.answer(&mut reader, id, attempt);
+        let (wait, _) = reader.poll_request(&memory).unwrap();
+        writer.receive(format!("XADD s 1-1 f v\r\n{removal}\r\n").as_bytes());
+        let (id, first) = writer.poll_request(&memory).unwrap();
+        memory.answer(&mut writer, id, first);
+        reader.end_wait(wait, 0);
+        memory.serve(&mut reader);
+        assert!(reader.output().ends_with(b"v\r\n"), "{removal}");
+    }
+}
+
+/// Redis serves the reader between the two commands, however slow that is.
 #[test]
 #[should_panic(expected = "the reader has missed it")]
 fn a_blocked_reader_gets_an_entry_that_is_trimmed_at_once() {

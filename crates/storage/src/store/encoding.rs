@@ -57,7 +57,7 @@ impl SortPrefix {
     }
 
     fn of_key(name: &[u8]) -> Self {
-        let family = name.split(|&byte| byte == b'{' || byte.is_ascii_digit()).next().unwrap_or(name);
+        let family = skein_data::family_of(name);
         Self(
             u64::from(slot_of(name)) << Self::BITS_IN_SLOT
                 | xxh3_64(family) >> 48 << 32

@@ -58,9 +58,16 @@ fn a_saved_answer_reads_the_same_at_every_level() {
 
 /// The first `REQUIRE` at level 2 has the position of the second at level 1, and a token saves nothing else.
 #[test]
-#[should_panic(expected = "the resend differs")]
-fn a_saved_rejection_that_fits_two_commands_names_the_same_one_at_every_level() {
-    assert_resend_reads_the_same("XINFO GROUPS s; REQUIRE s EXISTS; REQUIRE s ABSENT; EXEC", "-DECLINED");
+fn a_saved_rejection_can_fit_two_commands_and_stays_a_rejection() {
+    let block = "MULTI; ONCE t SENT 0; XINFO GROUPS s; REQUIRE k EXISTS; REQUIRE k ABSENT; EXEC";
+    let cases = [(Level::FIRST, "SET k 1", "-DECLINED 3"), (Level::GROUPS, "DEL k", "-DECLINED 2")];
+    let [one, other] = cases.map(|(level, setup, reply)| {
+        let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+        assert!(ask(memory, session, level, &format!("{KEYS}; {setup}; {block}")).starts_with(reply));
+        assert!(ask(memory, session, Level::NEWEST, block).starts_with("-DECLINED"));
+        memory.records[&skein_data::Key::token("t")].clone()
+    });
+    assert_eq!(one, other, "a resend could tell them apart");
 }
 
 /// Version 0.2.0 runs such a block. Here the level goes back before `EXEC`, which would else be refused.
