@@ -115,6 +115,7 @@ pub(super) fn conditions(tick_us: u64, rng: &mut Rng) -> Conditions {
         straggling_messages_percent: rng.pick(&[0, 0, 3, 10, 25]),
         straggling_saves_percent: rng.pick(&[0, 0, 5, 30]),
         straggling_stores_percent: rng.pick(&[0, 0, 10, 50]),
+        lost_kind: None,
         loss_percent: rng.pick(&[0, 0, 0, 2, 12]),
         repeat_percent: rng.pick(&[0, 0, 3, 15]),
         give_back_percent: rng.pick(&[0, 0, 30, 100]),
