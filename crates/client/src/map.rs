@@ -45,14 +45,14 @@ struct Shards {
 }
 
 /// A reply to `CLUSTER SHARDS`.
-struct Listing {
+pub(crate) struct Listing {
     owners: Vec<ShardId>,
     /// A shard that has left has none.
     replicas: Vec<Arc<[String]>>,
 }
 
 impl Listing {
-    async fn ask(node: &str, credentials: Option<&Credentials>) -> Result<(Self, Connection), Error> {
+    pub async fn ask(node: &str, credentials: Option<&Credentials>) -> Result<(Self, Connection), Error> {
         let mut connection = Connection::open_as(node, credentials).await?;
         let reply = connection.call(&[Command::new("CLUSTER").arg("SHARDS").arg("STANDALONE")]).await?;
         Ok((Self::parse(&reply).ok_or(Error::Unexpected(reply))?, connection))
@@ -73,6 +73,10 @@ impl Listing {
             replicas.push(nodes);
         }
         Some(Self { owners: owners.into_iter().collect::<Option<_>>()?, replicas })
+    }
+
+    pub fn servers(&self) -> impl Iterator<Item = &String> {
+        self.replicas.iter().flat_map(|replicas| replicas.iter())
     }
 
     /// The nodes that stand in for those of a shard that has left. Any node serves any key.
@@ -153,7 +157,7 @@ impl ClusterMap {
     }
 
     fn take_in(&self, listing: &Listing) {
-        self.contacts.note(listing.replicas.iter().flat_map(|replicas| replicas.iter()));
+        self.contacts.note(listing.servers());
         for (shard, replicas) in (0..).zip(&listing.replicas) {
             let replicas = if replicas.is_empty() { listing.stand_ins() } else { replicas };
             self.shards.replicas.get(shard).get_or_init(|| replicas.clone());
@@ -212,13 +216,19 @@ impl ClusterMap {
 }
 
 /// Searches among the nodes that others name, once they say that the shard has left, or has a server that has not been `tried`.
-pub(crate) async fn search_elsewhere(map: ClusterMap, shard: ShardId, tried: Arc<[String]>) -> Found {
+/// Meanwhile the map learns of slots that have moved. A route that `is_linked` needs only that.
+pub(crate) async fn search_elsewhere(
+    map: ClusterMap,
+    shard: ShardId,
+    tried: Arc<[String]>,
+    is_linked: bool,
+) -> Found {
     let ((tip, mut tips), credentials) = (mpsc::channel(1), map.credentials().cloned());
     let asking = map.ask_around(shard, tried.clone(), tip.clone());
     let searching = async {
         loop {
             let named = tips.recv().await.expect("it has a sender itself");
-            if named.iter().any(|node| !tried.contains(node)) {
+            if !is_linked && named.iter().any(|node| !tried.contains(node)) {
                 return search(named, credentials, Goal::First, (tip, tips)).await;
             }
         }

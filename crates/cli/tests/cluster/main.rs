@@ -8,6 +8,8 @@ mod access;
 mod backup;
 mod bench;
 mod channels;
+#[cfg(target_os = "linux")]
+mod cold_overload;
 mod commands;
 mod contention;
 mod deployment;
@@ -15,6 +17,7 @@ mod disks;
 mod failover;
 mod feed;
 mod folders;
+mod forced;
 mod foreign;
 mod founding;
 #[cfg(target_os = "linux")]
@@ -48,6 +51,7 @@ mod replies;
 mod returning;
 mod rollbacks;
 mod rolling;
+mod rust_client;
 mod scripts;
 #[cfg(target_os = "linux")]
 mod seals;
