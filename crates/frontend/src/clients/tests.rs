@@ -528,12 +528,12 @@ fn a_client_that_half_closes_behind_a_pop_is_told_that_it_has_taken_nothing() {
 fn a_pipeline_that_outlasts_a_stop_is_answered_to_its_end() {
     let mut frontend = clients();
     connect(&mut frontend, "");
-    frontend.clients[0].socket.input = "SET k v\r\n".repeat(20_000).into_bytes().into();
+    frontend.clients[0].socket.input = "SET k v\r\n".repeat(100_000).into_bytes().into();
     let first = (0..10).flat_map(|_| take_up(&mut frontend, 1)).last().unwrap();
     frontend.close(Closing::WhenAnswered);
     frontend.reply(first, COMMITTED, 1);
     let replies = serve(&mut frontend, &COMMITTED);
-    assert_eq!(replies.lines().count(), 20_000);
+    assert_eq!((replies.lines().count(), replies.contains("REFUSED")), (100_000, true));
     assert!(
         replies
             .lines()
