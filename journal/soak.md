@@ -28,4 +28,22 @@ Each part then ran alone for eight minutes, at c92758bb, on 2 × 3 with `--memor
 | Six of them: about 6 million | 103 | 238 | 209 to 277 |
 | Only `SET PX`: about 40 million | 244 | 320 | 306 to 340 |
 
-So keys with lifetimes drive it, but 28 times as many take under three times the memory. That is no leak for each key. I guess at buffers that fill slowly, and the allocator; no heap profile was taken. A slow leak is not ruled out.
+So keys with lifetimes drive it, but 28 times as many take under three times the memory. That is no leak for each key.
+
+## A heap profile
+
+**What grows is caches that are still under their limits.** A leader with `--memory 32MiB` ran for 30 minutes under heaptrack, with the system's allocator. It got about 950 holds with lifetimes a second, among hashes, a stream, a list and scripts.
+
+| Live heap, MiB | After 13 minutes | 23 | 31 | Bounded by |
+| --- | --- | --- | --- | --- |
+| Tables' hash indexes | 7.3 | 6.3 | 3.3 | 13/16 of `memory` |
+| Filters | 2.8 | 2.4 | 2.0 | The runs that have one |
+| Cached rows | 4.0 | 4.0 | 4.0 | An eighth of `memory` |
+| All | 28.0 | 26.2 | 22.4 | |
+
+The peak was 34.0 MB after 13 minutes, and 35.1 at the end. An expired key leaves rows in three spaces, and each may hold 48 MiB of garbage before it is compacted for that. Their indexes grow meanwhile, which is why lifetimes drive it.
+Lookups of new keys also fill the row cache. With `--memory 128MiB` and a third of the rate, that takes about twelve times as long, which fits the two hours above.
+
+Release 0.2.0 ran the same traffic as 2 × 3. Its nodes had 26 to 42 MiB after 4 minutes, 42 to 55 after 34, and 40 to 56 after 49. So no leak was found, and nothing was changed. Neither run had moves, restarts, subscribers or a feed.
+
+**Slow readers** of scripts' replies of 8 MB took a node with `--memory 64MiB` to 765, 933 and 985 MiB in 15 s, with 40, 200 and 800 connections. The manual allows it 1,152.
