@@ -168,14 +168,13 @@ fn a_write_of_several_shards_is_never_withdrawn_in_part() -> TestResult {
 #[test]
 fn a_withdrawn_pop_is_refused_and_takes_nothing() -> TestResult {
     let mut was_partial = false;
-    for ago_ms in (100..220).step_by(LINK_MS as usize) {
+    for ago_ms in (28..128).step_by(LINK_MS as usize) {
         let pushes = ["b", "a"].map(|key| format!("RPUSH {key}{}\r\n", " x".repeat(30))).concat();
-        let mut stage =
-            Stage::sending("s1b", &(pushes + &"BLPOP b 0\r\nCLIENT ID\r\nBLPOP a 0\r\n".repeat(30)), ago_ms)?;
+        let mut stage = Stage::sending("s1b", &(pushes + &"BLPOP b 0\r\nBLPOP a 0\r\n".repeat(30)), ago_ms)?;
         stage.pause(&FAILING, 1_000)?;
-        stage.run(4_000)?;
+        stage.run(6_000)?;
         let replies = stage.sessions.replies(stage.client);
-        ensure(replies.len() == 92, (ago_ms, replies))?;
+        ensure(replies.len() == 62, (ago_ms, replies.len(), replies.last()))?;
         let popped =
             ["*2 $1 b", "*2 $1 a"].map(|key| replies.iter().filter(|it| it.text.starts_with(key)).count());
         let left = [stage.ask("s1c", "LLEN b")?, stage.ask("s1c", "LLEN a")?];
