@@ -81,7 +81,7 @@ The benchmark's transfers have only such reads. On 4 × 3 processes with 300 ske
 - **`KEYS`, `DBSIZE` and hundreds of `TTL`s.** While a key ends or a `TTL` changes in each millisecond, the answer shows two clocks to the millisecond, which [no protocol can](bugs/one-answer-shows-two-times.md).
   `DBSIZE` could count keys until they are deleted, as Redis does. But that is [the wrong answer](bugs/keys-shows-two-times.md) which the refusal replaced.
 - **A guarded script that reads a `TTL` on a full shard.** It needs the log, as an `MGET` across shards does, and a full shard keeps its reserve for deletes.
-- **Total order under overload.** That mode is kept only to show the convoys that the default avoids.
+- **Total order under overload.** It has [since been fixed](bugs/total-order-goodput-falls-with-many-nodes.md).
 
 [Large writes on slow links](bugs/large-write-on-slow-link-delays-others.md) and [floods](bugs/floods-delay-other-clients.md) are listed as one issue, since the failing tests of both need a large part to be logged in pieces. That was not tried.
 

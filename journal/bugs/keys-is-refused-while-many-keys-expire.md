@@ -46,6 +46,9 @@ Listing all keys of that span, or leaving all out, gives wrong answers. These ar
 
 No other rule can always answer. If a key ends in each millisecond, `KEYS` shows each shard's time as exactly as a `PTTL` does, so [the bound for those](one-answer-shows-two-times.md) holds for it too.
 
+Letting keys end a little late does not help. A client can give keys of two shards one lifetime, in turn, and so knows the order in which they must end. A snapshot cuts each shard's keys at some time, and two cuts can differ
+by a message delay without any node knowing. If the links were quicker when the keys were written, the answer has a key and lacks a later one, however late both were allowed to end.
+
 These would refuse less, and were not built:
 
 - **Ending the span before the timestamp is final.** That saves about a sync, and leaves a message delay.

@@ -29,6 +29,8 @@ Two independent `SET`s arrived together on one connection, just as the second on
 
 `testing/sim/tests/sim/neighbours.rs` fails a shard at each message delay of a pipeline, with six mutants in `isolation.toml`. Its `nor_does_it_beside_a_write_of_several_shards` is expected to fail.
 
+On 3 × 3 processes, 30 connections kept pipelining an `INCR` on each shard, and a whole shard was paused three times. Of 60 healthy keys, 30, 32 and 0 stayed locked before, and now none. 42 commands were withdrawn, and every counter matched its replies.
+
 ## Cost
 
 A round of a pipeline that writes to several shards takes five message delays in place of three: one for the late vote, and one for each shard to say that it keeps its part. With a script or a write of several shards it takes four.

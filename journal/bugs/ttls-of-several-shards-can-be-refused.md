@@ -17,7 +17,9 @@ A lifetime that the transaction gives begins anew in each attempt. The `TTL` of 
 
 A request's deadline now [follows its farthest shard](distant-read-is-refused.md), so none of those blocks of three is refused. `PEXPIRETIME` does not change with time, and a pipeline lets only a few `TTL`s of several shards share a transaction, so neither is affected. The refusal names both.
 With many keys the refusal cannot be avoided: the block would tell both clocks to the millisecond, which [no protocol can](one-answer-shows-two-times.md).
-Nor can it for `PX 1500` on two shards: both `TTL`s are 2 only if both lifetimes begin in the same millisecond. To answer 1, a part would need two logged times.
+`PX 1500` on two shards [is now answered](block-cannot-read-back-its-ttls.md).
+
+Nor can pipelined `PTTL`s of alternating shards share a round. Each must be read no earlier than the one before, to the millisecond. If no message passes between two readings, one shard's run can be shifted so that they change places, and no node sees a difference.
 
 ## Test
 

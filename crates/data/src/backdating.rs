@@ -5,24 +5,13 @@
 
 use crate::{Deadline, ExpiryOp, Op, Part, Precision, Step};
 
-impl Step {
-    /// The lifetime that it gives.
-    fn given_ms(&self) -> Option<u64> {
-        match *self.expiry_op()? {
-            ExpiryOp::Set { deadline: Some(Deadline::In(lifetime_ms @ 1..)), .. }
-            | ExpiryOp::Limit(Deadline::In(lifetime_ms @ 1..), _) => Some(lifetime_ms),
-            _ => None,
-        }
-    }
-}
-
 impl Part {
     /// The lifetimes that it gives and whose `TTL` it reads, each with the time for which that stays the same.
-    pub fn lifetimes_read_back(&self) -> impl Iterator<Item = (&Step, u64, u64)> {
+    pub fn lifetimes_read_back(&self) -> impl Iterator<Item = (&Step, u64)> {
         let reads = self.steps.iter().filter(|step| step.shows_time() == Some(Precision::Seconds));
         let read = std::collections::BTreeSet::from_iter(reads.map(|step| &step.key));
         let given = self.steps.iter().filter(move |step| read.contains(&step.key));
-        given.filter_map(|step| Some((step, step.given_ms()?, step.expiry_op()?.first_ttl_lasts_ms()?)))
+        given.filter_map(|step| Some((step, step.expiry_op()?.first_ttl_lasts_ms()?)))
     }
 
     /// The same part, with all its lifetimes begun `by_ms` earlier. `None` if one would be over, or is compared with another's.

@@ -59,7 +59,7 @@ fn late_replies(mut memory: Memory, links: u32, work: &str, round_ms: impl Fn(u3
     );
     let (mut session, mut rounds) = (Session::new(1), 0);
     session.receive(&[encode(&["EVAL", &script, "0"]), encode(&["GET", "end"])].concat());
-    while let Some((id, request)) = session.poll_request(&memory) {
+    while let Some((id, mut request)) = session.poll_request(&memory) {
         let writes = matches!(&request, Request::Run(attempt) if attempt.transaction.writes());
         if writes && memory.window.now_ms >= 2_000 {
             session.on_late(id);
@@ -67,7 +67,13 @@ fn late_replies(mut memory: Memory, links: u32, work: &str, round_ms: impl Fn(u3
         } else {
             memory.window.now_ms += round_ms(rounds);
             rounds += 1;
-            memory.answer(&mut session, id, request);
+            if let Request::RunSlow(slow) = &mut request
+                && slow.run_briefly(&memory)
+            {
+                session.slow_script_ran(id, (**slow).clone());
+            } else {
+                memory.answer(&mut session, id, request);
+            }
         }
     }
     String::from_utf8_lossy(session.output()).into()
@@ -91,6 +97,32 @@ fn a_script_that_is_late_by_its_own_rounds_or_work_is_not_told_to_come_again() {
         [late_replies(far, 30, "", |_| 100), late_replies(slow, 3, "for _ = 1, 1e7 do end", |_| 800)]
     {
         assert!(replies.starts_with("-ERR script took") && replies.matches("-ERR").count() == 1, "{replies}");
+    }
+}
+
+#[test]
+fn nor_is_one_that_is_late_by_many_brief_runs() {
+    let replies =
+        late_replies(Memory { cpu_tick_us: 25_000, ..linked() }, 40, "for _ = 1, 3e5 do end", |_| 80);
+    assert!(replies.starts_with("-ERR script took"), "{replies}");
+}
+
+#[test]
+fn a_round_trip_that_was_measured_in_a_stall_gives_no_script_an_error() {
+    let misled = Memory { round_trip_us: 175_000, ..linked() };
+    let replies = late_replies(misled, 30, "", |round| if round == 0 { 3_000 } else { 1 });
+    assert!(replies.starts_with("-REFUSED"), "{replies}");
+}
+
+#[test]
+fn from_level_3_a_script_is_bound_by_its_cost_and_not_by_a_count_of_operations() {
+    let script = "for n = 1, ARGV[1] do redis.call('HSET', 'job' .. n % 1000, n % 9, 1) end return 1";
+    for (level, calls, start) in [(3, "25000", ":1"), (3, "40000", "-ERR trans"), (2, "6000", "-ERR trans")] {
+        let (mut session, level) = (Session::new(1), Some(skein_data::Level(level)));
+        session.receive(&encode(&["EVAL", script, "0", calls]));
+        Memory { level, ..Memory::default() }.serve(&mut session);
+        let reply = String::from_utf8_lossy(session.output());
+        assert!(reply.starts_with(start), "{calls} calls: {reply}");
     }
 }
 

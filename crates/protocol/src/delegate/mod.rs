@@ -121,7 +121,8 @@ struct Job {
     was_held: bool,
     /// A leader has said that its latest attempt is [outdated](crate::Notice::Outdated).
     is_outdated: bool,
-    /// The least that such an attempt has taken.
+    /// How many such attempts it has had, and the least that one has taken.
+    outdated_attempts: u8,
     quickest_us: u32,
     /// It comes from a run of scripts.
     is_script: bool,
@@ -197,6 +198,7 @@ impl Job {
             misses: 0,
             was_held: false,
             is_outdated: false,
+            outdated_attempts: 0,
             quickest_us: u32::MAX,
             is_script: request.script_run.is_some(),
             run_kind,

@@ -307,6 +307,17 @@ fn a_block_that_gives_two_shards_lifetimes_and_reads_both_ttls_is_never_refused(
     Ok(())
 }
 
+#[test]
+fn a_script_that_does_so_gets_an_error() -> TestResult {
+    let mut cluster = TestCluster::with_delay(settings(2), 4 * DELAY_US)?;
+    let source = "for _, key in ipairs(KEYS) do redis.call('SET', key, 1, 'PX', 1500) end
+        return redis.call('TTL', KEYS[1]) + redis.call('TTL', KEYS[2])";
+    let script = cluster.eval("s0b", source, &["new0".into(), "new1".into()])?;
+    cluster.run(2 * SECOND_US)?;
+    let reply = cluster.world.reply(script);
+    ensure(matches!(reply, Some(Ok(skein_data::Answer::ScriptFailed(_)))), reply)
+}
+
 /// The first request finds its node without any reading of the shards' times.
 #[test]
 fn a_block_that_only_reads_two_shards_may_have_a_script_that_reads_the_time() -> TestResult {
