@@ -77,6 +77,8 @@ fn no_moment_behind_a_transaction_in_doubt_is_offered() {
         sleep(Duration::from_millis(100));
     };
     (0..3).for_each(|_| write());
+    // This links the two shards.
+    assert_eq!(cluster.ask("s1a", &[format!("MSET {seat} free {wallet} 9")]), ok());
     let mut booking = cluster.connect("s1a");
     cluster.fault(Fault::Pause, "s2a");
     std::thread::spawn(move || booking.call(&format!("MSET {seat} ann {wallet} 0")));
