@@ -222,9 +222,8 @@ impl Client {
             let spawn = || Route::spawn(self.map(), shards[0]);
             let route = self.shard(shards[0]).route.get_or_init(spawn);
             let budgets = || shards.iter().map(|&shard| &self.shard(shard).budget);
-            let response = route
-                .send(Request { encoded: encoded.clone(), slot, writes, takes_witnesses, deadline })
-                .await;
+            let send = |encoded| route.send(Request { encoded, slot, writes, takes_witnesses, deadline });
+            let response = send(encoded.clone()).await;
             // Once a copy has been lost track of, only the token can say what happened: keep asking.
             in_doubt |= writes && response.resent;
             if response.has_moved {
@@ -260,11 +259,7 @@ impl Client {
                 // Another copy may have committed, or may yet. If it has, a resend gets its replies.
                 let mut outcome = Vec::new();
                 token.encode(b"OUTCOME", &mut outcome);
-                match route
-                    .send(Request { encoded: outcome.into(), slot, writes, takes_witnesses, deadline })
-                    .await
-                    .reply
-                {
+                match send(outcome.into()).await.reply {
                     Reply::Status(status) if status == "ABORTED" => return response.reply,
                     Reply::Status(status) if status == "COMMITTED" => has_committed = true,
                     Reply::Error(text) if text.starts_with("EXPIRED ") => return Reply::Error(text),

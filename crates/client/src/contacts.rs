@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
-use crate::map::Listing;
+use crate::listing::Listing;
 use crate::search::{ASK_TIMEOUT, ask};
 use crate::stagger::first_success;
 use crate::{Connection, Credentials};

@@ -65,6 +65,7 @@ pub mod fake_cluster;
 pub mod feed;
 mod http;
 mod link;
+mod listing;
 mod map;
 mod reply;
 mod route;
