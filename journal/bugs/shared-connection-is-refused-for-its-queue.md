@@ -20,7 +20,7 @@ The last commands of a burst are still refused if they wait for 2 s in which not
 
 ## Test
 
-`a_write_waits_for_as_long_as_its_client_goes_on_sending` in the simulator, with the mutant `LaterInputProvesNothing`. The worker then completed 2,000 jobs without a refusal.
+`a_write_waits_for_as_long_as_its_client_goes_on_sending` in the simulator, with the mutant `LaterInputProvesNothing`. The worker then completed 2,000 jobs without a refusal. With `concurrency: 1000`, 32 still failed, so the manual has such workers take the name of a bulk load.
 
 ## Cost
 
