@@ -48,5 +48,4 @@ One run of 152,900 bookings had a leader killed, a replica in use paused, anothe
 ## What is left
 
 - `skein feed` has one thread, which by its CPU should limit it to about 150,000 bookings a second.
-- The mover's ticks are not resent. If all of a move's are lost while nobody reads, a cursor from before it gets an error.
 - The simulator checks the merge on frames that it makes itself. The files and the polling are tested only outside it.

@@ -28,7 +28,7 @@ Each is one run of `scripts/resize-under-load grow 36000 SECONDS 8GB`, on a fres
 | All four, and other work up to f1ff4be3 | 180 | 301 | 201 | 0 | 26.7 | 65.2 | 295 | 47, 75, 158 |
 | Up to 2f18ae8e | 180 | 21 | 204 | 0 | 20.1 | **36.9** | 170 | 33, 49, 62 |
 
-The third run had stalls of up to 280 ms in which no node paused and no trace was slow. The last run had some too, of up to 156 ms. Their cause was not found.
+The third run had stalls of up to 280 ms in which no node paused and no trace was slow. The last run had some too, of up to 156 ms. [The pauses of the pieces](bugs/moving-slots-pause.md) cause such stalls.
 
 **So the p99 is within 50 ms, in one run. The pause is still over 30,** and 42 short stalls remain. The load ended before the last removal did. The rebalance takes 49 s instead of about 30.
 
