@@ -12,7 +12,8 @@ A waiter gets a hint, and then reads in a transaction of its own. That is strict
 
 ## What is fixed
 
-An `XTRIM` or `XDEL` no longer shares the transaction of an earlier `XADD`, unless [its pipeline is behind](node-commands-split-a-pipeline.md). The hint leaves before the `XADD` has committed, so a healthy reader normally comes first.
+An `XTRIM` or `XDEL` no longer shares the transaction of an earlier `XADD`, unless [its pipeline is behind](node-commands-split-a-pipeline.md). The reader then races with the trim.
+On real processes it got the entry in all 60 tries with the writer at the leader, in 28 of 60 with the writer at a follower, and in 19 of 60 across two shards on an overloaded machine.
 That costs such a pipeline a round. `a_blocked_reader_can_read_between_a_pipelines_addition_and_its_trim` tests it.
 
 ## Options for the rest

@@ -1,6 +1,6 @@
 # Hundreds of blocking pops had their pipeline's later writes refused
 
-Status: fixed. Found by a model testing the fixes to blocking commands. 0.2.0 does not have it.
+Status: open for reads of streams, and fixed for pops. Found by a model testing the fixes to blocking commands. 0.2.0 does not have it.
 
 ## Cause
 
@@ -9,11 +9,14 @@ Each pop [looks before it takes](closed-waiter-takes-a-later-job.md), which is t
 ## Fix
 
 Once a long pipeline has waited 0.1 s, one read counts the elements of its next pops' keys. The pops that those suffice for share one transaction with their neighbours, so no write goes to an empty queue.
-Conditions decline it as a whole if another client was quicker, and the pops then go on singly. `XREAD` and `XREADGROUP` with `BLOCK` still take their own rounds.
+Conditions decline it as a whole if another client was quicker, and the pops then go on singly.
+
+`XREAD` and `XREADGROUP` with `BLOCK` still take their own rounds, since no condition says that a stream has something for them. 500 of the latter took 17 s on an overloaded machine, and the write behind them was refused.
+One read with a `COUNT` avoids that.
 
 ## Tests
 
-`blocking_pops_of_full_queues_share_transactions` and `catching_up_changes_no_reply` in `crates/commands/tests/session/catching_up.rs`.
+`blocking_pops_of_full_queues_share_transactions` and `catching_up_changes_no_reply` in `crates/commands/tests/session/catching_up.rs`. There `blocking_reads_of_a_full_stream_share_transactions` is expected to fail.
 
 ## Cost
 

@@ -310,7 +310,7 @@ impl Pipeline {
         let mut combination = Combination::new(self.window.units(), !self.watches.is_empty(), node);
         for (at, entry) in self.queue.iter().enumerate() {
             let may_block = at >= stocked && entry.plan().is_some_and(|plan| plan.waiting.is_some());
-            // A blocked reader is woken, and reads, in less time than it takes to answer an `XADD` and send the next command.
+            // No blocked reader could get an entry that its own transaction trims.
             let hides_entries = entry.plan().is_some_and(|plan| combination.could_lose_entries_to(plan))
                 && !self.is_behind(node);
             if entry.only_concerns_node() && self.is_behind(node) {

@@ -39,6 +39,17 @@ fn blocking_pops_of_full_queues_share_transactions() {
     pops.into_iter().chain(others).for_each(assert_catches_up);
 }
 
+/// See `journal/bugs/blocking-pops-split-a-pipeline.md`.
+#[test]
+#[should_panic(expected = "each read takes its own rounds")]
+fn blocking_reads_of_a_full_stream_share_transactions() {
+    let [adds, reads] =
+        ["XADD s * f v ; ", "XREADGROUP GROUP g w COUNT 1 BLOCK 0 STREAMS s > ; "].map(|it| it.repeat(100));
+    let (replies, transactions) = run(500, &format!("{adds}XGROUP CREATE s g 0 ; {reads}INCR n"));
+    assert!(replies.ends_with(" :1"));
+    assert!(transactions < 40, "each read takes its own rounds");
+}
+
 proptest! {
     #[test]
     fn catching_up_changes_no_reply(commands in prop::collection::vec(select(&[
