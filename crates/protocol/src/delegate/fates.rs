@@ -20,7 +20,7 @@ impl Delegate {
         let Some(Attempt { job, replies, .. }) = self.attempt_mut(id, cx) else { return };
         let Some(at) = job.shards().position(|other| other == shard) else { return };
         replies.resize(job.parts.len(), None);
-        replies[at] = Some(fate);
+        replies[at].get_or_insert(fate);
         self.conclude_loose(id, cx);
     }
 

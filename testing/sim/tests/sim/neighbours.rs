@@ -116,14 +116,15 @@ fn the_neighbours_of_a_write_to_a_leader_without_followers_go_through() -> TestR
 
 #[test]
 fn a_withdrawal_outlives_its_leader_and_the_loss_of_its_notice() -> TestResult {
-    for (ago_ms, deaf_ms) in moments_ms().flat_map(|ago_ms| [(ago_ms, 800), (ago_ms, 3_000)]) {
+    for (ago_ms, deaf_ms) in moments_ms().flat_map(|ago_ms| [(ago_ms, 800), (ago_ms, 4_500)]) {
         let mut stage = Stage::new("s1b", false, ago_ms)?;
         stage.pause(&FAILING, 2_000)?;
-        stage.cut(&["s0a", "s0b", "s0c"], &["s1b", "s2a"], deaf_ms)?;
+        stage.cut(&["s0a", "s0b", "s0c"], &["s1b"], deaf_ms)?;
         stage.run(700)?;
         stage.cluster.world.crash(node("s0a")?, 0);
         stage.run(700)?;
         stage.count("b")?;
+        stage.run(2_000)?;
         stage.settle()?;
     }
     Ok(())

@@ -146,7 +146,7 @@ fn a_stall_lengthens_no_deadline() -> TestResult {
     cluster.call("s1a", "set x0 a, set x1 a")?;
     cluster.run(20 * DELAY_US)?;
     nodes.iter().for_each(|&node| cluster.world.stall(node, Device::Log, 10_000 * DELAY_US));
-    let ticket = cluster.ask("s1a", "get x0, get x1")?;
+    let ticket = cluster.ask_under(Some(token(&cluster)?), "s1a", "flush")?;
     cluster.run(800 * DELAY_US)?;
     let reply = cluster.world.reply(ticket);
     ensure(matches!(reply, Some(Err(_))), reply)
