@@ -136,18 +136,22 @@ fn token(cluster: &TestCluster) -> TestResult<Token> {
     })
 }
 
-/// Here the shard that has stalled goes on answering, and only its disks hang.
+/// Here the shard that has stalled goes on answering, and only its disks hang. The other leader then gives the flush up.
 #[test]
 fn a_stall_lengthens_no_deadline() -> TestResult {
-    let mut cluster = TestCluster::new(settings(2))?;
-    cluster.run(1_000 * DELAY_US)?;
-    let nodes = ["s0a", "s0b", "s0c"].map(node).into_iter().collect::<TestResult<Vec<_>>>()?;
-    nodes.iter().for_each(|&node| cluster.world.pause(node, 250 * DELAY_US));
-    cluster.call("s1a", "set x0 a, set x1 a")?;
-    cluster.run(20 * DELAY_US)?;
-    nodes.iter().for_each(|&node| cluster.world.stall(node, Device::Log, 10_000 * DELAY_US));
-    let ticket = cluster.ask_under(Some(token(&cluster)?), "s1a", "flush")?;
-    cluster.run(800 * DELAY_US)?;
-    let reply = cluster.world.reply(ticket);
-    ensure(matches!(reply, Some(Err(_))), reply)
+    for (delegate, stall) in [("s1a", 250), ("s1b", 170), ("s1b", 250), ("s1c", 330)] {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.run(1_000 * DELAY_US)?;
+        let nodes = ["s0a", "s0b", "s0c"].map(node).into_iter().collect::<TestResult<Vec<_>>>()?;
+        nodes.iter().for_each(|&node| cluster.world.pause(node, stall * DELAY_US));
+        let write = cluster.ask(delegate, "set x0 a, set x1 a")?;
+        cluster.run((stall + 20) * DELAY_US)?;
+        cluster.committed_after_us(write)?;
+        nodes.iter().for_each(|&node| cluster.world.stall(node, Device::Log, 10_000 * DELAY_US));
+        let ticket = cluster.ask_under(Some(token(&cluster)?), delegate, "flush")?;
+        cluster.run(800 * DELAY_US)?;
+        let reply = cluster.world.reply(ticket);
+        ensure(matches!(reply, Some(Err(_))), (delegate, stall, reply))?;
+    }
+    Ok(())
 }
