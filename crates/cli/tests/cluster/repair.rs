@@ -161,7 +161,9 @@ fn a_node_that_restarts_by_itself_stays_in_its_folder_until_then_and_may_have_re
         fs::create_dir(scratch.join("bin")).unwrap();
         installed = install(&scratch.join("bin"));
         let relative = "node --config cluster/cluster.toml --id $5 --data cluster/$5";
-        local.with_program(script(&format!("cd {scratch:?}\nexec {installed:?} {relative}"), scratch))
+        let guard = format!("[ $1 = node ] || exec {SKEIN:?} \"$@\"");
+        local
+            .with_program(script(&format!("{guard}\ncd {scratch:?}\nexec {installed:?} {relative}"), scratch))
     });
     let (new, note) = (cluster.scratch.path().join("new"), cluster.scratch.path().join("folder"));
     have_a_store_replaced(&cluster, || {
