@@ -13,12 +13,14 @@ and three could [stop it for good](bugs/overlapping-holes-after-crash.md). Every
 
 A mended block is the very block that was written, and its old checksum proves that. So no horizon moves, no peer is asked, and no rule of recovery changes. The block serves from memory until the table is rewritten.
 
-**It mends** any four pages in a row, wrong or unreadable, and scattered sectors unless two of one stripe lie a multiple of 16 KiB apart. For two at random in one stripe, that is one time in 32. The rest goes to the peers as before.
+**It mends** any four pages in a row (one in a table under 16 KiB), wrong or unreadable, and scattered sectors unless two of one stripe lie a multiple of 16 KiB apart. For two at random in one stripe, that is one time in 32. The rest goes to the peers as before.
 
 **It costs** 2.3% of a large table, and up to 16 KiB more for each table. A table under about 3 KiB still takes two pages. Flushes and compactions copy, hash and XOR each byte once more; that was not timed.
 
 **It needs no level.** The parity lies between the two copies of the footer, whose offsets the manifest has always listed. So 0.2.0 reads, verifies and sends such a table like any other, and a table of 0.2.0 is one whose parity is empty.
 Those get parity only when a compaction rewrites them.
+
+At first the parity began with its first column. A model testing disks then lost four pages across the end of a small table's data, and with them the parity of the same columns. The first row is now rotated to continue the columns.
 
 The parity is odd, or that of a small table would be a plain copy, which a search for a value would find twice.
 

@@ -44,6 +44,6 @@ So keys with lifetimes drive it, but 28 times as many take under three times the
 The peak was 34.0 MB after 13 minutes, and 35.1 at the end. An expired key leaves rows in three spaces, and each may hold 48 MiB of garbage before it is compacted for that. Their indexes grow meanwhile, which is why lifetimes drive it.
 Lookups of new keys also fill the row cache. With `--memory 128MiB` and a third of the rate, that takes about twelve times as long, which fits the two hours above.
 
-Release 0.2.0 ran the same traffic as 2 × 3. Its nodes had 26 to 42 MiB after 4 minutes, 42 to 55 after 34, and 40 to 56 after 49. So no leak was found, and nothing was changed. Neither run had moves, restarts, subscribers or a feed.
+Release 0.2.0 ran the same traffic as 2 × 3. Its nodes had 26 to 42 MiB after 4 minutes, 42 to 55 after 34, and 40 to 57 after 85. So no leak was found, and nothing was changed. Neither run had moves, restarts, subscribers or a feed.
 
 **Slow readers** of scripts' replies of 8 MB took a node with `--memory 64MiB` to 765, 933 and 985 MiB in 15 s, with 40, 200 and 800 connections. The manual allows it 1,152.

@@ -56,6 +56,7 @@ pub(super) fn append(
     buffer.extend_from_slice(&footer);
     buffer.resize(between - buffer_offset, 0);
     buffer.extend_from_slice(parity);
+    parity::rotate(&mut buffer[between - buffer_offset..], first, between);
     buffer.resize(second - buffer_offset, 0);
     buffer.extend_from_slice(&footer);
     Location { offsets: [first as u64, second as u64], bytes: footer.len(), checksum: xxh3_64(&footer) }
@@ -105,12 +106,12 @@ pub fn parity_counterpart(file: &[u8], offset: usize) -> Option<usize> {
     let start = first_end.next_multiple_of(PAGE_BYTES);
     let is_second_copy = |&at: &usize| file[..first_end].ends_with(&file[at..]);
     let second = (start..file.len()).step_by(parity::SECTOR_BYTES).find(is_second_copy)?;
-    let mut covered = 0..first_end - (file.len() - second);
-    let place = |offset| start + parity::place_of(offset);
-    match covered.contains(&offset) {
+    let covered_bytes = first_end - (file.len() - second);
+    let place = |offset| parity::place_of(offset, covered_bytes, start);
+    match offset < covered_bytes {
         _ if second == start => None,
         true => Some(place(offset)),
-        false => covered.find(|&other| place(other) == offset),
+        false => (0..covered_bytes).find(|&other| place(other) == offset),
     }
 }
 

@@ -6,6 +6,9 @@
 //!
 //! All that precedes the table's footer is cut into **stripes**, and those into rows. The sectors at one place in each row form a
 //! **column**, and one bad sector in each column can be worked out. That covers any damage that is no longer than a row.
+//! The first row of parity lies close behind the data, so it is [rotated](rotation) to continue the columns. A table that is shorter
+//! than a row is safe only against the loss of one page.
+//!
 //! The result is only a guess until a block's own checksum has confirmed it.
 
 use std::ops::Range;
@@ -27,9 +30,20 @@ pub(super) fn bytes_for(covered_bytes: usize) -> usize {
     covered_bytes / STRIPE_BYTES * of_stripe(STRIPE_BYTES) + of_stripe(covered_bytes % STRIPE_BYTES)
 }
 
-/// Where in the parity the byte at `offset` counts.
-pub(super) fn place_of(offset: usize) -> usize {
-    bytes_for(offset - offset % STRIPE_BYTES) + offset % ROW_BYTES
+/// How far left the row is rotated for the stripe that has the byte at `offset`.
+fn rotation(offset: usize, covered_bytes: usize, parity_offset: usize) -> usize {
+    if offset < STRIPE_BYTES && covered_bytes >= ROW_BYTES { parity_offset % ROW_BYTES } else { 0 }
+}
+
+/// Makes what an [`Encoder`] has computed fit to lie at `parity_offset`.
+pub(super) fn rotate(parity: &mut [u8], covered_bytes: usize, parity_offset: usize) {
+    parity[..covered_bytes.min(ROW_BYTES)].rotate_left(rotation(0, covered_bytes, parity_offset));
+}
+
+/// Where in the file's parity the byte at `offset` counts.
+pub(super) fn place_of(offset: usize, covered_bytes: usize, parity_offset: usize) -> usize {
+    let in_row = (offset + ROW_BYTES - rotation(offset, covered_bytes, parity_offset)) % ROW_BYTES;
+    parity_offset + bytes_for(offset - offset % STRIPE_BYTES) + in_row
 }
 
 fn checksum(sector: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -112,8 +126,10 @@ impl<'a, F: FileExt> Decoder<'a, F> {
     fn load_stripe(&mut self, start: usize) {
         self.span = start..self.covered_bytes.min(start + STRIPE_BYTES);
         self.stripe = self.read_or_zeros(start, self.span.len());
-        let parity = self.read_or_zeros(self.parity_offset + bytes_for(start), bytes_for(self.span.len()));
-        let (row, checksums) = parity.split_at(self.span.len().min(ROW_BYTES));
+        let mut parity =
+            self.read_or_zeros(self.parity_offset + bytes_for(start), bytes_for(self.span.len()));
+        let (row, checksums) = parity.split_at_mut(self.span.len().min(ROW_BYTES));
+        row.rotate_right(rotation(start, self.covered_bytes, self.parity_offset));
         for (column, sum) in row.chunks(SECTOR_BYTES).enumerate() {
             let sectors = self.stripe.chunks_mut(SECTOR_BYTES).zip(checksums.chunks(CHECKSUM_BYTES));
             let (sound, mut bad): (Vec<_>, Vec<_>) = sectors
@@ -181,11 +197,13 @@ mod tests {
         for length in edges.into_iter().flat_map(|edge| edge - 1..=edge + 1) {
             let mut data = vec![0; length];
             rng.fill(&mut data);
-            let (parity, offset) = (encode(&data, rng.usize(1..50_000)), length.next_multiple_of(PAGE_BYTES));
+            let (mut parity, offset) =
+                (encode(&data, rng.usize(1..50_000)), length.next_multiple_of(PAGE_BYTES));
             assert_eq!(parity.len(), bytes_for(length));
+            rotate(&mut parity, length, offset);
             for start in [0, rng.usize(..length), (STRIPE_BYTES - 1).min(length - 1), length - 1] {
                 let start = start - start % PAGE_BYTES;
-                let spoiled = start..length.min(start + ROW_BYTES);
+                let spoiled = start..if length < ROW_BYTES { length } else { start + ROW_BYTES };
                 for unreadable in [0..0, spoiled.clone()] {
                     let mut bytes = [&data[..], &vec![0; offset - length], &parity].concat();
                     rng.fill(&mut bytes[spoiled.clone()]);
@@ -196,6 +214,16 @@ mod tests {
                     );
                 }
             }
+        }
+    }
+
+    #[test]
+    fn each_byte_counts_at_its_place() {
+        let (length, offset) = (STRIPE_BYTES + 5_000, STRIPE_BYTES + 2 * PAGE_BYTES);
+        for at in [0, 9_000, length - 1] {
+            let mut parity = encode(&Vec::from_iter((0..length).map(|other| u8::from(other == at))), length);
+            rotate(&mut parity, length, offset);
+            assert_eq!(parity[place_of(at, length, offset) - offset], !1);
         }
     }
 
