@@ -50,6 +50,7 @@ mod warming;
 
 pub use admission::{Admission, TURN_REQUESTS};
 pub use effect::{Effect, Event, Heard, ScanChunk, Ticket};
+pub use group::Finding;
 use inspection::Pending;
 pub use inspection::{Inspection, Lag, Stuck, WaitReason};
 pub use mark::Mark;

@@ -148,6 +148,7 @@ impl EventLoop {
     /// Gives the replica its input, lets it work, and carries out its effects. Returns when to do so again.
     fn drive_replica(&mut self, events: &mio::Events) -> u64 {
         let now_us = clock::monotonic_us();
+        self.replica.set_level(self.handles.connector.membership.levels.active());
         for mail in self.inboxes.replica.take() {
             self.open(mail);
         }
@@ -290,13 +291,10 @@ impl EventLoop {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
             Mail::Promote => self.replica.promote(),
-            Mail::Move(order, reply) => {
-                self.replica.set_level(self.handles.connector.membership.levels.get().active);
-                match self.replica.move_slots(order) {
-                    Ok(()) => self.moved = Some(reply),
-                    Err(error) => _ = reply.send(Err(error)),
-                }
-            }
+            Mail::Move(order, reply) => match self.replica.move_slots(order) {
+                Ok(()) => self.moved = Some(reply),
+                Err(error) => _ = reply.send(Err(error)),
+            },
             Mail::Tick(tick) => self.replica.tick(tick),
             Mail::Mark(shards, reply) => self.marking.extend(self.replica.make_mark(shards).zip(Some(reply))),
             Mail::Resize(change, reply) => _ = reply.send(self.replica.change_roster(&change)),
@@ -386,9 +384,12 @@ impl EventLoop {
                 Effect::Report(Event::Moved(result)) => Self::on_moved(&mut self.moved, result),
                 Effect::Report(Event::Marked(number, at)) => answer_mark(&mut self.marking, number, at),
                 Effect::Report(Event::DiskLoss(loss)) => tracing::warn!("{loss}"),
-                Effect::Report(Event::OtherDiskFilled) => tracing::warn!(
-                    "has run on another disk since it last used this one, which counts as lost until it has caught up"
-                ),
+                Effect::Report(Event::OtherDiskFilled) => {
+                    crate::witness_note::write(&self.handles.connector, self.replica.finding());
+                    tracing::warn!(
+                        "has run on another disk since it last used this one, which counts as lost until it has caught up"
+                    )
+                }
                 Effect::Report(Event::LogRegression(regression)) => tracing::error!("{regression}"),
                 Effect::Report(Event::Skipped(id, shards)) => tracing::error!(
                     "skipped its part of transaction {id:?} of shards {shards:?}, which may be half applied: it was \

@@ -46,6 +46,8 @@ use crate::{
 
 /// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
 const SEQUENCE_STEP_US: u64 = 100_000;
+/// A random number below this is added, with which a sequence number still takes eight bytes.
+const SALTED_SEQUENCES: u64 = 1 << 55;
 
 /// Messages are seldom lost. When many answers are late their leader is slow, and asking again would only add to its work.
 const RESENDS_PER_SWEEP: usize = 2;
@@ -56,6 +58,8 @@ pub(crate) struct Delegate {
     incarnation: Option<u32>,
     /// The origin in which it got its incarnation. Its ids keep that even if an operator gives the running replica another.
     origin: OriginTag,
+    /// From this sequence number on, its ids have a random tag in place of that origin.
+    renamed_from: Option<u64>,
     next_sequence: u64,
     /// The attempts in flight, by sequence number.
     sent: Map<u64, Box<Attempt>>,
@@ -378,15 +382,29 @@ impl Delegate {
     pub fn set_incarnation(&mut self, incarnation: Option<u32>, cx: &Context) {
         if incarnation != self.incarnation {
             self.origin = cx.origin();
-            // A shard with more old disks than it tolerates may reach an incarnation twice. That is outside the promises, but
-            // a sequence that starts from the wall clock makes it unlikely that an id is then used twice.
-            self.next_sequence = self.next_sequence.max(cx.wall_us / SEQUENCE_STEP_US * SEQUENCE_STEP_US);
+            // A shard with more old disks than it tolerates may reach an incarnation twice, even at the same wall time.
+            let is_salted = cx.settings.level >= skein_data::Level::THIRD;
+            let salt = if is_salted { cx.settings.id_salt % SALTED_SEQUENCES } else { 0 };
+            let first = cx.wall_us / SEQUENCE_STEP_US * SEQUENCE_STEP_US + salt;
+            self.next_sequence = self.next_sequence.max(first);
         }
         self.incarnation = incarnation;
     }
 
     fn id(&self, sequence: u64, cx: &Context) -> TxnId {
-        TxnId { delegate: cx.me, origin: self.origin, incarnation: self.incarnation.unwrap_or(0), sequence }
+        self.ids(cx)(sequence)
+    }
+
+    /// The id of each sequence number.
+    #[inline]
+    fn ids(&self, cx: &Context) -> impl Fn(u64) -> TxnId + use<> {
+        let (delegate, incarnation) = (cx.me, self.incarnation.unwrap_or(0));
+        let (origin, tag, renamed_from) =
+            (self.origin, OriginTag::from(cx.settings.id_salt), self.renamed_from);
+        move |sequence| {
+            let is_renamed = renamed_from.is_some_and(|first| sequence >= first);
+            TxnId { delegate, origin: if is_renamed { tag } else { origin }, incarnation, sequence }
+        }
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Prepared, directory: &mut Directory, cx: &mut Context) {
@@ -469,10 +487,10 @@ impl Delegate {
     }
 
     pub fn on_leader_found(&mut self, shard: ShardId, directory: &mut Directory, cx: &mut Context) {
-        let first = self.id(0, cx);
+        let id_of = self.ids(cx);
         cx.count_steps(self.sent.len());
         for (&sequence, attempt) in &mut self.sent {
-            attempt.send(TxnId { sequence, ..first }, Some(shard), directory, cx);
+            attempt.send(id_of(sequence), Some(shard), directory, cx);
         }
         self.dispatch_held(directory, cx);
     }
@@ -488,7 +506,7 @@ impl Delegate {
 
     /// Strands, repeats or gives up the attempts whose time has come.
     fn sweep_attempts(&mut self, directory: &mut Directory, cx: &mut Context) {
-        let first = self.id(0, cx);
+        let id_of = self.ids(cx);
         cx.count_steps(self.sent.len());
         // While all shards answer, no timer of a young one is due.
         let young_us = cx.timing.retry_us.min(cx.timing.failover_us());
@@ -500,7 +518,7 @@ impl Delegate {
         let mut due = Vec::new();
         for (&sequence, attempt) in &mut self.sent {
             self.oldest_us = self.oldest_us.min(attempt.job.arrived_us);
-            let id = TxnId { sequence, ..first };
+            let id = id_of(sequence);
             let is_old = !attempt.stranded && cx.now_us - attempt.sent_us > cx.timing.patience_us;
             if is_old && attempt.job.shards().any(|shard| directory.suspected_us(shard, cx).is_some()) {
                 attempt.stranded = true;

@@ -40,11 +40,16 @@ impl Delegate {
         }));
         lost.sort_unstable();
         for (sequence, ticket) in lost {
-            if let Some(mut job) = self.finish(self.id(sequence, cx), None, cx) {
-                self.lines.end(&mut job);
-                self.quotas.leave(job.footprint);
-                cx.report(Event::Unanswerable(ticket));
-            }
+            self.hang_up(self.id(sequence, cx), ticket, cx);
+        }
+    }
+
+    /// Ends a client's attempt whose outcome it will never learn.
+    pub(super) fn hang_up(&mut self, id: TxnId, ticket: crate::Ticket, cx: &mut Context) {
+        if let Some(mut job) = self.finish(id, None, cx) {
+            self.lines.end(&mut job);
+            self.quotas.leave(job.footprint);
+            cx.report(Event::Unanswerable(ticket));
         }
     }
 

@@ -6,6 +6,7 @@ mod succession;
 mod suspension;
 mod warming;
 mod wiring;
+mod witnesses;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

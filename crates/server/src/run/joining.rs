@@ -36,7 +36,7 @@ pub(super) async fn fetch(
 ) -> Result<Config, Error> {
     let mut failures = Vec::new();
     for &(peer, host) in peers {
-        match config_fetch::ask(peer, host, keys).await {
+        match config_fetch::ask(id, peer, host, keys).await {
             Ok(config) if config.find(id).is_ok() => return Ok(config),
             Ok(_) => failures.push(format!("{peer} knows no node `{id}`")),
             Err(cause) => failures.push(format!("{peer}: {cause}")),

@@ -216,10 +216,18 @@ fn open(
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
     let required_moves = crate::moves_note::read(dir);
-    let settings = Settings { sealed_epoch, kept_seals, seal_claim, required_moves, ..settings(membership) };
+    let settings = Settings {
+        sealed_epoch,
+        kept_seals,
+        seal_claim,
+        required_moves,
+        id_salt: nonce,
+        ..settings(membership)
+    };
     let time = time_note::read(dir);
     let mut replica = Replica::new(membership.me, settings, stored, checkpoint, nonce, clock::now());
     time.into_iter().for_each(|(origin, reading)| replica.resume_time(origin, reading));
+    crate::witness_note::read(dir).into_iter().for_each(|finding| replica.resume_finding(finding));
     let path = Path::new(ForceApply::FILE);
     let force_apply = ForceApply::read(path)
         .map_err(|cause| Error::OperatorFile { path: folder.full_path(path), cause })?;

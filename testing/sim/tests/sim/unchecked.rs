@@ -104,7 +104,7 @@ impl UncheckedCluster {
         let (checkpoint, store) = disk.store.clone().unzip();
         let replica = Replica::new(
             node,
-            self.settings.clone(),
+            Settings { id_salt: nonce, ..self.settings.clone() },
             disk.log.clone(),
             checkpoint.as_ref(),
             nonce,
