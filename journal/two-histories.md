@@ -39,5 +39,5 @@ A more recent log may lack a committed block without any fork, as in figure 8 of
 
 - A replica that never learned that its last block was committed lets it be overwritten, if too many disks were old.
 - A folder that is left in place when the others go back, before they have committed anything, is simply the most recent one. There is no fork yet.
-- A replica that lags behind the fork believes an abandoned folder's [epochs](bugs/abandoned-folder-stops-a-lagging-node.md) and [replacements](bugs/abandoned-folder-spreads-its-replacements.md). It can also [give up its disk](bugs/abandoned-folder-outdates-a-lagging-disk.md) for good, if it restarts before it hears a sound peer.
-- A delegate's ids name its origin, but not its branch. If all disks of one shard alone are rolled back, only the wall clock keeps its new ids above the old ones. That is outside the promises.
+- A replica that lags behind the fork believes an abandoned folder's [epochs](bugs/abandoned-folder-stops-a-lagging-node.md) and [replacements](bugs/abandoned-folder-spreads-its-replacements.md).
+- A delegate's ids name its origin, but not its branch. If all disks of one shard alone are rolled back, its nodes [take new ones](bugs/ids-repeat-after-a-rollback.md).

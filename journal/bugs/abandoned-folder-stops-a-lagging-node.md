@@ -36,6 +36,12 @@ Its disk and its messages are exactly those of a shard that was never restored, 
 It could put that off until it has heard enough, which takes a confirmation at the default tolerance. That was not built. It would hold answers whose epochs it does not yet obey, so commits would depend on it.
 And a former process would no longer stop on the word of its only living peer, which needs it restarted.
 
+**A replica that lags asks the others first, and takes no part meanwhile.** This later attempt was to avoid the stale reads below. If a recovering peer knew of more commits and of a later process of anybody else, a replica without a commit
+since its start stopped leading, following and voting. It asked the others for their histories, and believed the peer unless one contradicted it within a second.
+
+It was undone after its first run. The replica still stopped in the test above, extended to restarts and replacements. Five tests of twins failed, in at least one because a sound recovery came too late.
+Seed 28 of `forks.rs` ended in a shard that waited for an operator. None of these was traced.
+
 ## Review
 
 Two model reviews each got a stale read from that attempt. At a tolerance of 0, a clone of `A` committed beside `C`, and `C` restarted. Without the attempt its first question stops `A`.

@@ -22,6 +22,15 @@ Saving each commit index before the client is answered would only move the limit
 
 **`force-apply` leaves saved replies that do not match the data.** The client has had the logged reply already. A resend must get the same, and the data that gave it is gone. So one of the two has to differ, and the operator is told which keys to correct.
 
-## Not staged
+## Staged anew
 
-If all disks of a shard are rolled back, only the wall clock keeps its new transactions' ids from the old ones. A repeat needs that clock to be set back as well.
+A second model staged the first three on real processes, and some suspicions about moves. [Repeated ids](ids-repeat-after-a-rollback.md) were real.
+
+| What | How | Result |
+| --- | --- | --- |
+| Rot in the last save | `rollbacks::rot_in_the_last_save_…` flips a bit of the last write at tolerance 0, while its other copy is down. | The shard waits, and then has the write. |
+| Three copies of the folder | 8 runs, with commands up to 1 s apart. In 4 the first was killed. | At most one succeeded, and the shard served. |
+| The old history's ballot | 8 forced starts, 0.3 s after the cluster first served, under 48 clients. | All clients went on. The rounds differed, so `ids::no_transaction_is_stuck_…` forces the same one in the simulator. |
+| `unsafe-recover` in mid-move | 32 runs, from a replica of the source or the target that died at a random moment. | Each slot had one owner, and moved again. A forced target lost the rows that its replica lacked. So did one source, by 50 keys; none of 20 did once the harness let that replica catch up first. |
+| Two rebalances at once | 4 runs, from two shards to four. | Both succeeded, with even shares and all keys. |
+| Five replicas from 0.1.0 | Two shards with 3,000 keys, once stopped and once killed. Two replicas were wiped after finalizing. | All keys were there, and the cluster was healthy. |

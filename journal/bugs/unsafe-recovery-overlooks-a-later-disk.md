@@ -64,3 +64,8 @@ A further model review could not break that repair. These sweeps in the simulato
 - **Losses.** It abandoned the folder at each of 12 steps of its fill, with a right and a fast clock, kept and left out, and with a full and an empty disk at the command. None of the 96 runs lost the write. Without the repair 8 did.
 - **The promoted successor.** It does let the first process recover too early, in 12 of 20 schedules. No other replica then recovered, and no read was stale. Its predecessor cannot count, because that needs a third replica which has recovered, and so knows of the fill.
 - **Waits.** With most disks of three or five empty, one node was restarted or wiped at each of 27 steps after the command. All 1,296 shards came back with the write: 1,082 after one command, and the others after two.
+
+## The promoted successor
+
+From level 3, a successor that has its origin and no fence yet reports no saved epoch either, unless the command has reached that very process.
+`histories::a_promoted_successor_does_not_vouch_…` catches `SuccessorVouchesWithoutFills`. The command must be repeated if an empty successor restarts before the shard serves, as the manual says of any node.

@@ -49,8 +49,10 @@ pub struct Settings {
     /// The moves and the roster that the cluster knew of when an operator forced this shard to start. Its log may have lost them,
     /// and it serves no client until it has them again.
     pub required_moves: MapChanges,
-    /// The level that is active for moves.
+    /// The level that is active.
     pub level: skein_data::Level,
+    /// A random number, which keeps this process's transaction ids apart from those of a history that was rolled back.
+    pub id_salt: u64,
     /// Whether the founding shards serve no key before a restore has filled them.
     pub awaits_restore: bool,
     /// Whether any two nodes of the cluster have the same host.
@@ -91,6 +93,7 @@ impl Settings {
             seal_claim: None,
             required_moves: MapChanges::default(),
             level: skein_data::Level::NEWEST,
+            id_salt: 0,
             awaits_restore: false,
             shares_hosts: true,
             spares_links: false,

@@ -49,6 +49,7 @@ mod settings;
 mod shutdown;
 mod stats;
 mod time_note;
+mod witness_note;
 mod worker;
 
 pub use error::Error;

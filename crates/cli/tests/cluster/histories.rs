@@ -250,9 +250,8 @@ fn a_higher_generation_brings_back_a_server_that_an_abandoned_folder_has_shut_ou
     assert_eq!(cluster.ask("s1a", &[format!("GET {seat}")]), text("sold"));
 }
 
-/// The manual's way out of `journal/bugs/abandoned-folder-outdates-a-lagging-disk.md`.
-#[test]
-fn an_unsafe_recovery_loses_nothing_if_only_an_abandoned_folder_has_outdated_a_disk() {
+/// `s0b` has given up its disk on the word of an abandoned folder, and has restarted. That folder is emptied, and the other two are down.
+fn outdate_a_disk() -> Cluster {
     let cluster = Cluster::start(1);
     let backup = cold_copies(&cluster, "backup");
     IDS.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
@@ -273,13 +272,29 @@ fn an_unsafe_recovery_loses_nothing_if_only_an_abandoned_folder_has_outdated_a_d
     eventually("`s0b` to save that its disk is lost", || {
         start_on(&cluster, "s0c", &abandoned);
         cluster.wait_until(|status| is_complete(status) == Some(false));
+        eventually("its note", || cluster.local.data_dir("s0b").join("witnesses.note").exists());
         [("s0c", Fault::Kill), ("s0b", Fault::Kill), ("s0b", Fault::Reboot)]
             .into_iter()
             .for_each(|(id, fault)| cluster.fault(fault, id));
         is_complete(&cluster.wait_until(|status| is_complete(status).is_some())) == Some(false)
     });
     cluster.fault(Fault::Wipe, "s0c");
+    cluster
+}
+
+#[test]
+fn a_disk_that_only_an_abandoned_folder_has_outdated_counts_again_after_a_restart() {
+    let cluster = outdate_a_disk();
     ["s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
+    cluster.confirm_without("s0c");
+    assert_eq!(cluster.ask("s0b", &["GET seat"]), text("sold"));
+}
+
+#[test]
+fn an_unsafe_recovery_loses_nothing_if_only_an_abandoned_folder_has_outdated_a_disk() {
+    let cluster = outdate_a_disk();
+    fs::remove_file(cluster.local.data_dir("s0b").join("witnesses.note")).unwrap();
+    ["s0b", "s0a", "s0c"].into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     cluster.wait_until(|status| {
         status.nodes().all(|node| node.problem.as_ref().is_some_and(|it| it.contains("disks were lost")))
     });

@@ -417,6 +417,9 @@ fn a_deployment_is_given_a_learner_in_two_steps_and_that_outlives_its_disk() {
         }
         successor = start();
         eventually("it to rejoin", || deployment.status(ClusterStatus::TIMEOUT).unwrap().is_healthy());
+        let gauge = |line: &str| line.starts_with("skein_disk_was_empty") && line.ends_with(" 1");
+        let metrics = deployment.metrics(deployment.config.find(id).unwrap().1).unwrap();
+        assert_eq!(metrics.lines().any(gauge), is_wiped);
     }
     cluster.fault(Fault::Kill, "s0a");
     assert_eq!(cluster.ask("s0c", &["GETSET seat bob"]), text("ada"));
@@ -446,4 +449,23 @@ fn a_cancelled_learner_that_starts_again_does_not_displace_the_next() {
     cluster.reopen();
     cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ids()[1], learner);
+}
+
+/// A node announces the successors in its config, and the old server then ends.
+#[test]
+fn only_the_claimed_successor_itself_joins_with_a_config_that_has_it_in_place() {
+    let mut cluster = Cluster::start(1);
+    let learner = cluster.add_learner("s0b");
+    let (place, server) = cluster.local.config().find(&learner).unwrap();
+    let status = cluster.wait_until(ClusterStatus::is_healthy);
+    cluster.local.remote().claim(&status, place, server, None).unwrap();
+    let peers = [cluster.node("s0a").peer.clone()];
+    let holder_for = |id: &str| {
+        let path = cluster.scratch.path().join(id).join("cluster.toml");
+        eventually("a config", || {
+            skein_server::join(&path, id, &peers, &skein_server::Security::Insecure).is_ok()
+        });
+        Config::load(path).unwrap().node(place).id.clone()
+    };
+    assert_eq!([&learner, "s0c"].map(holder_for), [&learner, "s0b"]);
 }

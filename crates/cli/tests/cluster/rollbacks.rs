@@ -7,7 +7,9 @@ use std::time::{Duration, SystemTime};
 use skein_check::disk;
 use skein_cluster::{ClusterStatus, Fault, LocalCluster};
 
-use crate::harness::{Cluster, TIMEOUT, commit_on, eventually, fails_saying, ok, skein, succeeds, text};
+use crate::harness::{
+    Cluster, TIMEOUT, commit_on, eventually, fails_saying, ok, preloading, skein, succeeds, text,
+};
 
 fn status_says(cluster: &Cluster, words: &str) -> bool {
     succeeds(&mut skein(cluster.local.dir(), "status")).contains(words)
@@ -187,4 +189,50 @@ fn the_tolerance_changes_with_a_rolling_restart() {
         &mut skein(cluster.local.dir(), "up --detach --rollback-tolerance 2"),
         "at most 1 with three",
     );
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_clients_of_a_shard_that_went_back_with_its_clock_still_reach_the_others() {
+    let cluster = Cluster::start(2);
+    let scratch = cluster.scratch.path();
+    fs::write(scratch.join("offset"), 600_i64.to_ne_bytes()).unwrap();
+    let program = preloading("wrong_clock.c", "CLOCK_OFFSET_FILE", &scratch.join("offset"), scratch);
+    let (ahead, key) =
+        (LocalCluster::open(cluster.local.dir()).unwrap().with_program(program), cluster.key(0, "seat"));
+    cluster.roll_back_some_after(&["s1a", "s1b", "s1c"], || {
+        ahead.fault(Fault::Reboot, "s1b").unwrap();
+        cluster.wait_until(ClusterStatus::is_healthy);
+        assert_eq!(cluster.ask("s1b", &[format!("SET {key} undone")]), ok());
+        cluster.write_to_every_replica(0);
+        cluster.wait_until(|status| {
+            status.shards[0].nodes.iter().flat_map(|it| &it.status).all(|it| it.remembered_transactions == 0)
+        });
+    });
+    let write = format!("SET {key} sold");
+    let began = std::time::Instant::now();
+    eventually("an answer", || cluster.connect("s1b").call(&write).is_ok_and(|reply| reply == ok()));
+    assert!(began.elapsed() < TIMEOUT, "the first write has hung");
+    assert_eq!(cluster.ask("s0a", &[format!("GET {key}")]), text("sold"));
+}
+
+#[test]
+fn rot_in_the_last_save_loses_no_commit_whose_other_copy_is_away() {
+    const SOLD: &str = "sold-to-ada";
+    let cluster =
+        Cluster::start_like(skein_cluster::Spec { rollback_tolerance: Some(0), ..Default::default() }, 1);
+    let [leader, rotten, lagging] = cluster.replicas(0);
+    cluster.fault(Fault::Kill, &lagging);
+    assert_eq!(cluster.ask(&leader, &[format!("SET seat {SOLD}")]), ok());
+    [&rotten, &leader].into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    let files = disk::files(&cluster.local.data_dir(&rotten).join("log")).unwrap();
+    let find = |file| {
+        fs::read(file).unwrap().windows(4).rposition(|it| [b"sold", b"-ada"].iter().any(|part| it == *part))
+    };
+    let (file, offset) = files.iter().find_map(|file| Some((file, find(file)?))).unwrap();
+    disk::flip_bit_at(file, offset, 0).unwrap();
+    [&rotten, &lagging].into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
+    cluster.wait_until_waiting(&lagging);
+    cluster.fault(Fault::Reboot, &leader);
+    assert_eq!(cluster.ask(&lagging, &["GET seat"]), text(SOLD));
 }

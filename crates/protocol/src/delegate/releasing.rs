@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Delegate;
+use super::continuations::Requester;
 use crate::context::Context;
 use crate::routing::Directory;
 use crate::{Horizon, NodeId, Request, TxnId};
@@ -15,7 +16,7 @@ impl Delegate {
     pub fn on_ask_release(&mut self, from: NodeId, id: TxnId, has_leader: bool, cx: &mut Context) {
         match self.incarnation {
             None => {}
-            Some(_) if id.origin == self.origin => {
+            Some(_) if id.origin == self.id(self.next_sequence, cx).origin => {
                 self.to_release.insert(from.shard);
                 // A shard with a small disk may be waiting to forget it.
                 if self.has_large_unreleased {
@@ -36,6 +37,20 @@ impl Delegate {
                 }
             }
         }
+    }
+
+    /// A shard ignores this id, because it has been released. If its attempt is still in flight, another process has done that: a later
+    /// one, or one of a history that was rolled back. Its horizon would cover the next ids too, so those get an issuer of their own.
+    pub fn on_released(&mut self, id: TxnId, cx: &mut Context) {
+        let Some(attempt) = self.attempt_mut(id, cx).filter(|attempt| !attempt.job.is_read()) else { return };
+        let (is_harmless, requester) = (attempt.job.is_harmless(), &attempt.job.requester);
+        if is_harmless {
+            let job = self.finish(id, None, cx);
+            self.held.extend(job);
+        } else if let Requester::Client(ticket) = *requester {
+            self.hang_up(id, ticket, cx);
+        }
+        self.renamed_from.get_or_insert(self.next_sequence);
     }
 
     /// Sends each shard a horizon, which lets it forget the transactions that this delegate is done with.

@@ -60,6 +60,7 @@ pub(crate) use self::log::Log;
 use self::origin::UnsafeRecovery;
 use self::recovery::Recovery;
 use self::retention::Retention;
+pub use self::rollback::Finding;
 use self::rollback::Witnesses;
 use self::saving::Saving;
 use self::sealing::Sealing;

@@ -12,14 +12,17 @@
 //! A peer that has not recovered may be on a folder from [another history](super::divergence), and a replica that lags behind the
 //! fork cannot tell. So it believes such a **witness** at once. But if another answer contradicts the witness's committed log, the
 //! finding lasts only as long as both processes do, unless the replica has raised a fence on it. That leaves the replica as it
-//! would be if the witness's answers had been lost.
+//! would be if the witness's answers had been lost. Its host keeps the [`Finding`], so that this holds after a restart too.
 //!
 //! An operator can [confirm](super::confirmation) that a disk is no copy, and that no copy of it has run.
+
+use serde::{Deserialize, Serialize};
 
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{
-    BootId, DiskLoss, Event, HardState, History, Index, MAX_REPLICAS, Mark, NodeId, PeerState, Trust,
+    BootId, DiskLoss, Event, HardState, History, Index, MAX_REPLICAS, Mark, NodeId, Origin, PeerState,
+    Position, Trust,
 };
 
 /// The peers that have said that this replica's disk is out of date.
@@ -30,7 +33,7 @@ pub(super) struct Witnesses {
     pub can_take_back: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Witness {
     boot_id: BootId,
     has_recovered: bool,
@@ -41,7 +44,34 @@ struct Witness {
     is_contradicted: bool,
 }
 
+/// On whose word a replica has given up its disk. Without this, a restart makes that final.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    disk: DiskState,
+    witnesses: [Option<Witness>; MAX_REPLICAS],
+}
+
+/// A disk's origin, its own fill and the end of its log. Whatever makes a loss final changes one of them.
+type DiskState = (Option<Origin>, u32, Position);
+
 impl Group {
+    fn disk_state(&self, cx: &Context) -> DiskState {
+        (self.hard.origin, self.hard.filled[usize::from(cx.me.replica)], self.log.tail())
+    }
+
+    /// `None` unless it has given up its disk, and may yet take that back.
+    pub fn finding(&self, cx: &Context) -> Option<Finding> {
+        let Witnesses { peers, can_take_back } = &self.witnesses;
+        can_take_back.then(|| Finding { disk: self.disk_state(cx), witnesses: peers.clone() })
+    }
+
+    /// Goes on with a former process's finding, if the disk is still as that left it.
+    pub fn resume_finding(&mut self, Finding { disk, witnesses }: Finding, cx: &Context) {
+        if !self.hard.complete && disk == self.disk_state(cx) {
+            self.witnesses = Witnesses { peers: witnesses, can_take_back: true };
+        }
+    }
+
     /// Records that `replica` has saved the committed log up to `index`.
     pub(super) fn note_acked(&mut self, replica: u8, index: Index) {
         let acked = &mut self.hard.acked[usize::from(replica)];
@@ -72,7 +102,8 @@ impl Group {
     ) -> bool {
         let me = usize::from(cx.me.replica);
         // A promoted learner's log is always a little behind what its replica has acked.
-        let is_behind = self.handover.predecessor(cx).is_none() && self.check_own_disk(&peer.hard, cx);
+        let may_lag = self.handover.predecessor(cx).is_some() && self.log.tail().index > 0;
+        let is_behind = !may_lag && self.check_own_disk(&peer.hard, cx);
         let is_earlier = peer.hard.outdates(cx.me.replica, &self.hard);
         // Another process has filled a disk since the unsafe recovery began. Its epoch may have been lower than this one's.
         let may_be_a_twins = is_earlier || !self.hard.complete;

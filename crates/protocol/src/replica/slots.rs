@@ -36,7 +36,7 @@ impl Replica {
         unapplied.rev().find_map(last_in).unwrap_or_default()
     }
 
-    /// Says which level is active. A host must do so before each move.
+    /// Says which level is active. A host must do so before each turn.
     pub fn set_level(&mut self, level: skein_data::Level) {
         self.cx.settings.level = level;
     }

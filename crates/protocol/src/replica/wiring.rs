@@ -237,6 +237,12 @@ impl Replica {
 
     fn on_request(&mut self, from: NodeId, request: Request) {
         let cx = &mut self.cx;
+        if let Request::TooOld(id) = request {
+            self.delegate.on_released(id, cx);
+            if self.scheduler.is_none() && id.delegate == cx.me {
+                return;
+            }
+        }
         // Clients that only wait leave a shard idle.
         if self.scheduler.is_none() || !matches!(request, Request::Await(_)) {
             self.group.on_leader_needed(cx);

@@ -1,6 +1,8 @@
 //! One shard has two histories: it was initialized again, went back to copies of its disks, or had too many old ones.
 
-use skein_protocol::{Event, Message, NodeId, Role, Routing, Settings, Stored, Waiting};
+mod ids;
+
+use skein_protocol::{Event, Finding, Message, NodeId, Role, Routing, Settings, Stored, Waiting};
 
 use crate::cluster::settings;
 use crate::unchecked::{Disk, UncheckedCluster, nodes};
@@ -457,19 +459,36 @@ fn what_an_abandoned_folder_has_said_of_a_disk_ends_with_it() {
     serves_with_c_emptied(cluster);
 }
 
-/// Only copies of folders that are put back by hand lead here: `journal/bugs/abandoned-folder-outdates-a-lagging-disk.md`.
+fn restart_with(cluster: &mut UncheckedCluster, finding: &Finding) {
+    cluster.restart(B);
+    cluster.replica(B).resume_finding(finding.clone());
+}
+
 #[test]
-#[should_panic(expected = "a sound disk counts as lost or old")]
 fn it_also_ends_if_the_replica_restarts_before_it_hears_a_sound_peer() {
     let mut cluster = outdate_b(true);
-    cluster.restart(B);
+    let finding = cluster.replica(B).finding().unwrap();
+    restart_with(&mut cluster, &finding);
     serves_with_c_emptied(cluster);
+}
+
+#[test]
+fn a_finding_does_not_bring_back_a_disk_that_has_been_emptied_since() {
+    let mut cluster = outdate_b(true);
+    let (finding, mut disk) = (cluster.replica(B).finding().unwrap(), Disk::default());
+    disk.log.hard = cluster.disk(B).log.hard;
+    cluster.start_on(B, disk);
+    restart_with(&mut cluster, &finding);
+    cluster.start_on(C, Disk::default());
+    cluster.isolated.clear();
+    cluster.run(3_000);
+    assert_eq!(cluster.status(B).waiting, Some(Waiting::Operator(vec![B, C])));
 }
 
 /// Only `C` knew that `B`'s disk lacks the write, and nothing shows that it was of another history. The statement is false.
 #[test]
 fn a_witness_that_nobody_contradicts_is_believed_after_it_has_lost_its_disk() {
-    for has_filled in [false, true] {
+    for (has_filled, restarts) in [(false, false), (true, false), (true, true)] {
         let mut cluster = UncheckedCluster::new(settings(1));
         write(&mut cluster, A, "free", 1);
         let old = [A, B].map(|node| cluster.disk(node));
@@ -480,6 +499,9 @@ fn a_witness_that_nobody_contradicts_is_believed_after_it_has_lost_its_disk() {
         let ([a, b], c) = (old, cluster.disk(C));
         start_all_on(&mut cluster, [Disk::default(), b, c]);
         cluster.run(2_000);
+        if let Some(finding) = cluster.replica(B).finding().filter(|_| restarts) {
+            restart_with(&mut cluster, &finding);
+        }
         cluster.start_on(C, Disk::default());
         cluster.start_on(A, a);
         cluster.confirm(&[A, B]);
@@ -662,4 +684,31 @@ fn and_although_the_question_or_its_answer_is_lost() {
         cluster.run(5_000);
         assert_eq!(cluster.status(WITNESS).regression_count, is_restored.into());
     }
+}
+
+/// A twin of `C` may have committed with `B` and the fourth, whose disks may be old. Only `A` would know, and its successor has just the origin.
+#[test]
+fn a_promoted_successor_does_not_vouch_for_a_process_that_an_unsafe_recovery_has_left_behind() {
+    let mut cluster =
+        UncheckedCluster::new(Settings { replicas: 5, rollback_tolerance: 2, generation: 1, ..settings(1) });
+    write(&mut cluster, A, "free", 1);
+    cluster.isolated.extend(nodes(0, "abcde"));
+    cluster.start_on(C, Disk::default());
+    nodes(0, "abde").into_iter().for_each(|node| cluster.restart(node));
+    let command = |cluster: &mut UncheckedCluster, origin| {
+        nodes(0, "abcde")
+            .into_iter()
+            .for_each(|node| cluster.replica(node).unsafe_recover(origin, Default::default()));
+        cluster.run(3_000);
+    };
+    command(&mut cluster, 2);
+    let mut promoted = Disk::default();
+    promoted.log.hard.origin = Some(2);
+    cluster.start_on(A, promoted);
+    nodes(0, "bd").into_iter().for_each(|node| cluster.restart(node));
+    cluster.isolated.clear();
+    cluster.run(5_000);
+    assert_eq!(cluster.status(C).role, Role::Recovering, "it recovers too early");
+    command(&mut cluster, 3);
+    assert_eq!(cluster.reads(C, "free"), Some(true));
 }

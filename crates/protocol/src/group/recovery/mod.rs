@@ -322,6 +322,17 @@ impl Group {
         !self.hard.complete && !is_copying && self.hard.filled[usize::from(cx.me.replica)] > own_round
     }
 
+    /// Whether it has the origin from its predecessor, and has yet to take over what that knew of fills. Then it counts in no unsafe
+    /// recovery either, unless the operator has named it.
+    fn lacks_records_of_fills(&self, cx: &Context) -> bool {
+        let has_no_fence = !self.hard.complete && self.hard.filled[usize::from(cx.me.replica)] == 0;
+        cx.settings.level >= skein_data::Level::THIRD
+            && cx.settings.generation > 0
+            && self.hard.origin.is_some()
+            && has_no_fence
+            && self.unsafe_recovery.is_none()
+    }
+
     pub(super) fn on_recover(&mut self, from: NodeId, question: Recover, cx: &mut Context) {
         let Recover { nonce, fence, filler, .. } = question;
         self.observe(fence.unwrap_or_default(), cx);
@@ -329,7 +340,11 @@ impl Group {
             self.hard.note_fill(from.replica, fence.round, filler);
         }
         // An epoch gets no save of its own, so the answer does not wait for that.
-        let epochs = if self.may_share_its_fence(cx) { Epochs::default() } else { self.saved().epochs };
+        let epochs = if self.may_share_its_fence(cx) || self.lacks_records_of_fills(cx) {
+            Epochs::default()
+        } else {
+            self.saved().epochs
+        };
         let hard = HardState { epochs, ..self.hard };
         let (tail, boot_id, trust) = (self.log.tail(), self.boot_id, self.trust());
         let displaced_epoch = self.handover.displaced_epochs[usize::from(from.replica)];
