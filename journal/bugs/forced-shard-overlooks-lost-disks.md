@@ -28,4 +28,7 @@ Lost shards can no longer be forced one after the other. The error says what to 
 
 ## Attempts that failed
 
-None was built. The shard could have started and stayed closed until it heard the other. But only a note on its nodes would say so, and a node that is rebuilt meanwhile lacks that, and could lead.
+The first fix took any majority of complete disks. A model testing recovery lost acknowledged writes with that in two ways. One of the two disks was an old copy. Or the absent leader alone had logged the flip, and its log won later.
+So the other shard must now answer with all its disks, or with a majority that has recovered and has a block of its latest ballot.
+
+The shard could also have started and stayed closed until it heard the other. But only a note on its nodes would say so, and a node that is rebuilt meanwhile lacks that, and could lead.

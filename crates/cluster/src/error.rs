@@ -106,6 +106,11 @@ pub enum Error {
     )]
     MovesOnLostDisks(ShardId),
     #[error(
+        "shard {0} does not serve, and a missing disk of it may alone know of slots that it was given, so nothing was \
+         done; bring back all its disks, or get it to serve first, as `skein status` says"
+    )]
+    MovesUnsettled(ShardId),
+    #[error(
         "shard {0} still has data on some replica, or this command was interrupted before; check the shard's number \
          with `skein status`, and recover from that replica with `skein unsafe-recover`"
     )]

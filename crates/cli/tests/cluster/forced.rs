@@ -26,7 +26,12 @@ fn no_shard_is_forced_while_the_disks_that_know_of_its_moves_may_come_back() {
     cluster.mount("s1a");
     fails_saying(&mut cluster.force("bootstrap --lost-shard 0"), "disks of shard 1 are missing too");
     fails_saying(&mut cluster.force("bootstrap --lost-shard 0 --lost-shard 1"), "shard 1 still has data");
-    SECOND[1..].iter().for_each(|id| cluster.mount(id));
+    cluster.mount("s1b");
+    fails_saying(&mut cluster.force("bootstrap --lost-shard 0"), "shard 1 does not serve");
+    cluster.fault(Fault::Kill, "s1c");
+    let mut force = skein(cluster.local.dir(), "bootstrap --lost-shard 0 --accept-data-loss");
+    fails_saying(&mut force, "shard 1 does not serve");
+    cluster.mount("s1c");
     succeeds(&mut cluster.force("bootstrap --lost-shard 0"));
     assert_eq!(cluster.ask("s0a", &["GET b"]), text("sold"));
 }

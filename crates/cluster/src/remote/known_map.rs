@@ -3,12 +3,13 @@
 use hyper::Method;
 use skein_data::{MapChanges, Roster, ShardId};
 use skein_monitoring::NodeStatus;
+use skein_protocol::Role;
 
 use super::{ClusterStatus, NodeReport, RemoteCluster, ShardStatus, TIMEOUT, http};
 use crate::Error;
 
 impl RemoteCluster {
-    /// What the shards `forced` must not forget. Only its target may know of a move, so most disks of every other shard must answer.
+    /// What the shards `forced` must not forget. Only its target may know of a move, so every other shard must answer.
     pub(crate) fn map_known_beside(
         &self,
         status: &ClusterStatus,
@@ -48,13 +49,20 @@ impl RemoteCluster {
     }
 }
 
-/// Fails unless one of the answers has each commit of the shard.
+/// Fails unless one of the answers has each block that the shard has committed, or yet may from before now.
+///
+/// A mere majority of disks will not do. One may be an old copy, and a missing one may have the log that wins the next election.
 fn check_majority(shard: &ShardStatus, answers: &[NodeStatus]) -> Result<(), Error> {
     let minority = shard.nodes.len() / 2;
+    let complete = answers.iter().filter(|told| told.complete).count();
+    let ballot = answers.iter().map(|told| told.ballot).max();
+    let is_current = |told: &&NodeStatus| told.role != Role::Recovering && Some(told.log_ballot) == ballot;
     if answers.len() <= minority {
         Err(Error::MovesUnknown(shard.id))
-    } else if answers.iter().filter(|told| told.complete).count() <= minority {
+    } else if complete <= minority {
         Err(Error::MovesOnLostDisks(shard.id))
+    } else if complete < shard.nodes.len() && answers.iter().filter(is_current).count() <= minority {
+        Err(Error::MovesUnsettled(shard.id))
     } else {
         Ok(())
     }

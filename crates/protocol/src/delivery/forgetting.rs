@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use skein_data::{Map, ShardId};
+use skein_data::{Level, Map, ShardId};
 
 use super::timekeeping::Timekeeper;
 use super::{Entry, Env, TxnTable};
@@ -160,8 +160,21 @@ pub(super) fn has_open_with(shard: ShardId, txn_table: &TxnTable) -> bool {
 pub(super) fn answer_ended(to: NodeId, mut ids: Vec<TxnId>, env: &mut Env) {
     env.cx.count_steps(ids.len());
     let txn_table = env.txn_table;
+    if env.cx.settings.level >= Level::THIRD {
+        ask_for_lost_horizons(&ids, env);
+    }
     ids.retain(|id| {
         txn_table.ended.get(*id).is_some() || (txn_table.is_released(*id) && !txn_table.open.contains_key(id))
     });
     env.cx.send(to, Request::Ended(ids));
+}
+
+/// A shard that has lost a transaction with its disks can confirm the end only by a horizon, which nobody sends unasked.
+fn ask_for_lost_horizons(ids: &[TxnId], env: &mut Env) {
+    let table = env.txn_table;
+    let is_lost = |id: &&TxnId| {
+        !table.is_released(**id) && table.ended.get(**id).is_none() && !table.open.contains_key(id)
+    };
+    let latest = BTreeMap::from_iter(ids.iter().filter(is_lost).map(|&id| (id.issuer(), id)));
+    latest.into_values().for_each(|id| env.cx.send(id.delegate, Notice::AskRelease(id)));
 }

@@ -57,3 +57,13 @@ fn no_transaction_is_stuck_between_two_histories_of_one_round() {
         );
     }
 }
+
+/// Until then the forced shard could not be removed.
+#[test]
+fn transactions_that_a_forced_shard_has_lost_are_forgotten_by_the_others() {
+    let mut cluster = UncheckedCluster::new(settings(2));
+    (0..3).for_each(|_| assert!(cluster.set(B, &[0, 1], "old", 1_000)));
+    cluster.initialize(0, 2);
+    cluster.run(20_000);
+    assert_eq!(cluster.status(WITNESS).remembered_transactions, 0);
+}
