@@ -12,6 +12,7 @@ mod pipeline;
 mod reading;
 mod reporting;
 mod scripts;
+mod sharing;
 mod stock;
 mod subscribed;
 mod waiting;

@@ -9,8 +9,10 @@
 
 mod continuations;
 mod direct;
+mod fates;
 mod hot_keys;
 mod outcomes;
+mod outdated;
 mod quotas;
 mod releasing;
 mod rerouting;
@@ -40,8 +42,8 @@ use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::routing::Directory;
 use crate::time::{Backoff, most_urgent};
 use crate::{
-    Effect, Mark, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket, TimeLimit, TxnId,
-    WaitReason,
+    Decision, Effect, Mark, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket, TimeLimit,
+    TxnId, WaitReason,
 };
 
 /// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
@@ -119,6 +121,8 @@ struct Job {
     was_held: bool,
     /// A leader has said that its latest attempt is [outdated](crate::Notice::Outdated).
     is_outdated: bool,
+    /// The least that such an attempt has taken.
+    quickest_us: u32,
     /// It comes from a run of scripts.
     is_script: bool,
     /// Only set for a script of several shards that writes.
@@ -148,7 +152,10 @@ struct Attempt {
     /// The sizes of verdicts that another attempt must announce, by shard.
     large_replies: Vec<(ShardId, u32)>,
     /// For a read of several shards, the verdict of each part whose shard has replied. Empty until any has.
+    /// A loose transaction has its [`fates`] here.
     replies: Vec<Option<Verdict>>,
+    /// Set while a loose transaction waits only for those.
+    decision: Option<Arc<Decision>>,
     /// The read is known to be decided, so a reply that is long overdue was lost.
     is_decided: bool,
 }
@@ -190,6 +197,7 @@ impl Job {
             misses: 0,
             was_held: false,
             is_outdated: false,
+            quickest_us: u32::MAX,
             is_script: request.script_run.is_some(),
             run_kind,
             turn: request.script_run.and_then(|run| run.turn),
@@ -332,6 +340,7 @@ impl Attempt {
             too_large_for: None,
             large_replies: Vec::new(),
             replies: Vec::new(),
+            decision: None,
             is_decided: false,
         })
     }
@@ -510,7 +519,7 @@ impl Delegate {
                 attempt.job.shards().for_each(|shard| directory.need(shard, cx));
             }
             let leaders = || attempt.job.shards().map(|shard| directory.leader(shard));
-            let has_failed = |shard| directory.has_failed(shard, cx);
+            let has_failed = |shard| attempt.job.gives_up_on(shard, directory, cx);
             let is_hopeless = cx.is_past(attempt.job.arrived_us + cx.timing.refuse_us, attempt.job.shards())
                 || attempt.stranded && attempt.job.shards().any(has_failed);
             if !attempt.job.writes && leaders().any(|leader| cx.is_reply_arriving(leader, id)) {
