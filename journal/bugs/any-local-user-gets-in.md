@@ -12,7 +12,7 @@ Listening on loopback was the only check.
 
 ## Fix
 
-A node without keys and without `--insecure` asks the kernel, by `sock_diag`, who owns the other end of each connection. On all ports it admits its own user and root. When it dials a peer it checks who listens, since anybody can take the port of a node that is down. `all_local_users` turns that off.
+A node without keys and without `--insecure` asks the kernel, by `sock_diag`, who owns the other end of each connection. On all ports it admits its own user and root. When it dials a peer it checks who listens, since anybody can take the port of a node that is down. `all_local_users` turns that off. Nodes leave it out of the config that they serve, since a model found that the tools of 0.2.0 reject it.
 
 The trap is a caller who sends a command and closes at once. The kernel reports root as the owner of a socket in `TIME_WAIT`, and older kernels do so for any closed socket. Such a caller counts as unknown. The node tries out at its start which kind of kernel it has.
 

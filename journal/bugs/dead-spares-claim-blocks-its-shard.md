@@ -13,7 +13,10 @@ A claim could never be withdrawn, because a spare that has accepted may start at
 
 ## Fix
 
-The node that a spare becomes now stays hidden at its first start, until a peer has it as a member or in the open claim. A replica that is out of touch does not vouch for a claim.
+The node that a spare becomes now stays hidden at its first start, until a peer has it as a member, or the leader has it in the open claim.
+
+A model testing recovery broke the first version in two ways. A follower that had been paused vouched for a withdrawn claim, so now only a leader does, after a commit.
+And the spare wrote itself into its host's `cluster.toml` as a member, from where the host's other nodes spread it. It is now listed there as a learner, which they ignore.
 
 So a claim can be withdrawn. The healer does that if the old server is back, the spare has not answered for `--after`, and no other spare can see it through. `skein replace NODE --cancel` does it at once. Either revokes the key that was issued.
 
@@ -26,4 +29,4 @@ In `healing::spares`: `a_dead_spares_claim_is_withdrawn_if_the_old_server_is_bac
 ## Cost
 
 A former spare with an empty disk needs an answer from one peer before it dials anybody.
-A node that is paused between that answer and its first handshake, or whose spare accepted under 0.2.0, can still take its place late. That can make the shard wait, and loses no commit.
+A node that is paused between that answer and its first handshake, or whose spare accepted below level 3, can still take its place late. That can make the shard wait, and loses no commit.

@@ -4,8 +4,6 @@
 //! from another backup, counts as damaged.
 
 use std::fmt;
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -62,7 +60,7 @@ impl Place {
     /// The same, but it makes the folder if need be, for its owner alone.
     pub fn create(name: &str) -> Result<Self> {
         if !name.contains("://") {
-            let made = DirBuilder::new().recursive(true).mode(0o700).create(name);
+            let made = skein_trust::durably::create_dirs(name.as_ref(), 0o700);
             made.with_context(|| format!("cannot make the folder {name}"))?;
         }
         Self::open(name)

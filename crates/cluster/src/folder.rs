@@ -2,12 +2,11 @@
 //! cluster the files of its [`Authority`].
 
 use std::fs;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use skein_config::{Config, NodeConfig};
 use skein_data::Rights;
-use skein_trust::{Authority, Credentials, PeerIdentity};
+use skein_trust::{Authority, Credentials, PeerIdentity, durably};
 
 use crate::Error;
 use crate::error::Context;
@@ -30,10 +29,7 @@ const FIRST_USERS: [(&str, Rights); 5] = [
 pub(crate) fn save(config: &Config, path: &Path, scratch: &Path) -> Result<(), Error> {
     let (draft, text) = (scratch.join("cluster.toml.draft"), toml::to_string(config));
     let text = text.expect("a config can be written as TOML");
-    fs::File::create(&draft)
-        .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
-        .and_then(|()| fs::rename(&draft, path))
-        .while_trying_to("write", path)
+    durably::write_through(&draft, path, &text, 0o666).while_trying_to("write", path)
 }
 
 /// Changes the config under the folder's lock, and keeps `nodes.txt` and what clients trust in step with it.
@@ -49,7 +45,7 @@ pub(crate) fn edit<T>(dir: &Path, change: impl FnOnce(&mut Config) -> Result<T, 
         let mut lines: Vec<_> =
             config.nodes().map(|(_, node)| format!("{} {}\n", node.client.host, node.id)).collect();
         lines.sort_by_key(|line| text.find(line).unwrap_or(usize::MAX));
-        fs::write(&list, lines.concat()).while_trying_to("write", &list)?;
+        durably::write(&list, &lines.concat()).while_trying_to("write", &list)?;
     }
     Ok(result)
 }

@@ -35,6 +35,9 @@ pub struct Assignment {
     pub id: String,
     /// The servers of its shard, from which it fetches the config.
     pub peers: Vec<NodeConfig>,
+    /// The server that it replaces, if the claim can be withdrawn. That needs level 3.
+    #[serde(default)]
+    pub predecessor: Option<NodeConfig>,
     /// Its keys, if the cluster is locked.
     pub keys: Option<KeyFiles>,
 }

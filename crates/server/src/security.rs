@@ -7,7 +7,6 @@ use skein_protocol::NodeId;
 use skein_trust::Keys;
 
 use crate::error::Error;
-use crate::net::local_users;
 
 /// How a node is protected against unauthorized access.
 #[derive(Clone, Debug)]
@@ -38,7 +37,6 @@ impl Security {
             (Self::Insecure, Some(_)) => {
                 tracing::warn!("insecure: whoever can reach this node can do anything")
             }
-            (Self::LoopbackOnly, None) if !config.all_local_users => local_users::shut_out_others(),
             (_, None) => {}
         }
         Ok(None)

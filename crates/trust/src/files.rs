@@ -1,11 +1,10 @@
 //! Reading and writing files that hold secrets.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use crate::Error;
+use crate::{Error, durably};
 
 pub(crate) const CA: &str = "ca.pem";
 pub(crate) const USERS: &str = "users.toml";
@@ -48,13 +47,8 @@ pub fn lock(dir: &Path) -> Result<File, Error> {
 pub fn write(path: &Path, text: &str) -> Result<(), Error> {
     let draft = path.with_extension("draft");
     let write = || {
-        let dir = std::path::absolute(path)?.with_file_name("");
-        DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&draft, path)?;
-        File::open(dir)?.sync_all()
+        durably::create_dirs(&std::path::absolute(path)?.with_file_name(""), 0o700)?;
+        durably::write_through(&draft, path, text, 0o600)
     };
     write().map_err(|cause| Error::File { action: "write", path: path.to_owned(), cause })
 }

@@ -23,6 +23,7 @@
 mod authority;
 mod channel;
 mod credentials;
+pub mod durably;
 mod error;
 mod expiry;
 mod files;

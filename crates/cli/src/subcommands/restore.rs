@@ -1,6 +1,5 @@
 //! `skein restore`
 
-use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -62,14 +61,14 @@ pub fn run(Args { from, dir, until, shards, replicas, port, locked, rate }: Args
             &dir,
             &Spec { shards, replicas, port, locked, keep_tokens, awaits_restore: true, ..Spec::default() },
         )?;
-        fs::write(dir.join(UNFINISHED), "")?;
+        skein_cluster::durably::write(&dir.join(UNFINISHED), "")?;
         // If this command fails, it must not stop nodes that were already running.
         let guard = if cluster.is_running() { None } else { Some(cluster.guard()?) };
         cluster.start()?;
         let time_ms = restore.fill(cluster.remote(), true).await?;
         note_restored(&dir)?;
         guard.into_iter().for_each(|guard| guard.release());
-        fs::remove_file(dir.join(UNFINISHED))?;
+        skein_cluster::durably::remove(&dir.join(UNFINISHED))?;
         Ok(time_ms)
     })?;
     match time_ms {

@@ -92,6 +92,7 @@ fn an_unlocked_node_admits_other_users_only_if_asked_to() {
     cluster.local.stop().unwrap();
     succeeds(&mut skein(cluster.local.dir(), "up --detach --all-local-users"));
     let _guard = cluster.local.guard().unwrap();
+    assert!(!cluster.get("s0a", "/config").1.contains("all_local_users"), "earlier releases reject that");
     for (port, text, answer) in requests {
         eventually("an answer", || ask(port, text).contains(answer));
     }

@@ -76,16 +76,42 @@ impl Drop for Disk {
     }
 }
 
-/// A cluster in which each node has such a disk. `None` if this machine cannot make them.
-fn start(shards: u16, scratch: &Path) -> Option<(Cluster, Vec<Disk>)> {
+/// `None` if this machine cannot make them.
+fn make_disks(count: u16, scratch: &Path) -> Option<Vec<Disk>> {
     let (source, program) =
         (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/shut_down.c"), scratch.join("shut_down"));
     succeeds(Command::new("cc").arg(source).arg("-o").arg(&program));
-    let disks = (0..3 * shards).map(|at| Disk::new(scratch.join(format!("disk{at}")), &program));
+    let disks = (0..count).map(|at| Disk::new(scratch.join(format!("disk{at}")), &program));
     let Some(disks) = disks.collect::<Option<Vec<_>>>() else {
         eprintln!("\nSKIPPED: a test of power cuts; it needs loop devices, ext4, and root or sudo\n");
         return None;
     };
+    Some(disks)
+}
+
+#[test]
+fn what_the_tools_have_reported_as_written_survives_a_power_cut() {
+    let scratch = TempDir::new().unwrap();
+    let Some(disks) = make_disks(1, scratch.path()) else { return };
+    let dir = disks[0].folder.join("new/prod");
+    let survives = || {
+        let read =
+            || ["cluster.toml", "nodes.txt", "skein@.service"].map(|name| fs::read(dir.join(name)).unwrap());
+        let before = read();
+        disks[0].cut().unwrap();
+        assert!(read() == before);
+    };
+    fs::write(scratch.path().join("hosts"), "127.0.0.2\n127.0.0.3\n127.0.0.4\n").unwrap();
+    crate::deployment::init(scratch.path(), "--out disk0/new/prod --insecure");
+    survives();
+    let host = skein_cluster::Host { name: "127.0.0.5".into(), zone: None };
+    skein_cluster::add_successor(&dir, "s0b", &host, None, skein_cluster::Start::InPlace).unwrap();
+    survives();
+}
+
+/// A cluster in which each node has such a disk.
+fn start(shards: u16, scratch: &Path) -> Option<(Cluster, Vec<Disk>)> {
+    let disks = make_disks(3 * shards, scratch)?;
     let cluster = Cluster::start_after(Spec::default(), shards, |local, _| {
         for ((_, node), disk) in local.config().nodes().zip(&disks) {
             move_to_volume(&local.data_dir(&node.id), &disk.folder.join("data"));

@@ -49,14 +49,21 @@ impl Source {
     /// once all servers of its shard have been replaced. This needs the role `admin`.
     pub async fn hand_down(&self, shard: ShardId, successor: &str) -> Result<(), FeedError> {
         let directory = self.nodes.directory();
-        let (log, mut starts, mut reason) =
-            (format!("{}/{shard}", directory.cluster), Vec::new(), String::new());
-        for node in self.answering(directory.holders(shard)).await? {
-            let start = bear(self.start_of(&log, node).await, &mut reason)?.flatten();
+        let nodes = self.answering(directory.holders(shard)).await?;
+        for log in (0..directory.shards).filter(|&log| directory.holders(log) == directory.holders(shard)) {
+            self.hand_down_log(&format!("{}/{log}", directory.cluster), &nodes, successor).await?;
+        }
+        Ok(())
+    }
+
+    async fn hand_down_log(&self, log: &str, nodes: &[&str], successor: &str) -> Result<(), FeedError> {
+        let (mut starts, mut reason) = (Vec::new(), String::new());
+        for &node in nodes {
+            let start = bear(self.start_of(log, node).await, &mut reason)?.flatten();
             starts.extend(start.map(|start| (start, node != successor, node)));
         }
         let Some((_, true, holder)) = starts.into_iter().min() else { return Ok(()) };
-        bear(self.copy_log(&log, holder, successor).await, &mut reason)?.ok_or(FeedError::Unreachable(reason))
+        bear(self.copy_log(log, holder, successor).await, &mut reason)?.ok_or(FeedError::Unreachable(reason))
     }
 
     /// Those of these nodes that are up, and at least one.

@@ -107,7 +107,7 @@ impl Deployment {
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
         let locked = self.config.locked;
         self.config.validate()?;
-        fs::create_dir_all(dir).while_trying_to("create", dir)?;
+        skein_trust::durably::create_dirs(dir, 0o777).while_trying_to("create", dir)?;
         if fs::read_dir(dir).while_trying_to("read", dir)?.next().is_some() {
             return Err(Error::WouldOverwrite(dir.to_owned()));
         }
@@ -122,7 +122,7 @@ impl Deployment {
             ("skein@.service", unit),
         ] {
             let path = dir.join(name);
-            fs::write(&path, text).while_trying_to("write", &path)?;
+            skein_trust::durably::write(&path, &text).while_trying_to("write", &path)?;
         }
         if locked { folder::lock(dir, &self.config) } else { Ok(()) }
     }

@@ -135,7 +135,7 @@ impl Lock {
 /// Opens `path` for appending, making it and its folder if need be.
 pub(super) fn create_with_folder(path: &Path) -> Result<File, Error> {
     path.parent()
-        .map_or(Ok(()), fs::create_dir_all)
+        .map_or(Ok(()), |dir| skein_trust::durably::create_dirs(dir, 0o777))
         .and_then(|()| File::options().create(true).append(true).open(path))
         .while_trying_to("create", path)
 }

@@ -144,8 +144,18 @@ impl RemoteCluster {
         keys: Option<KeyFiles>,
     ) -> Result<(), Error> {
         let peers = self.config.nodes().filter(|(at, _)| at.shard == place.shard && *at != place);
-        let assignment =
-            Assignment { id: server.id.clone(), peers: peers.map(|(_, node)| node.clone()).collect(), keys };
+        let replicas = self.replicas_of(place.shard, PROBE_TIMEOUT)?;
+        let level = replicas.iter().filter_map(|(_, status)| Some(status.as_ref()?.levels.active)).max();
+        let can_withdraw = level.ok_or(Error::ShardUnavailable(place.shard))? >= Level::THIRD;
+        let predecessor = Some(self.config.node(place))
+            .filter(|it| can_withdraw && it.generation < server.generation && it.client != server.client)
+            .cloned();
+        let assignment = Assignment {
+            id: server.id.clone(),
+            peers: peers.map(|(_, node)| node.clone()).collect(),
+            predecessor,
+            keys,
+        };
         self.post_json(&server.client.of_spare(), "/spare", &assignment).map(drop).map_err(explain_node)
     }
 }

@@ -14,15 +14,21 @@ use tokio::time::timeout;
 
 use super::length_prefix::{frame, line, read_frame, read_line, send};
 use crate::membership::Membership;
-use crate::stats::Stats;
 
-pub(super) const MAGIC: [u8; 6] = *b"config";
+pub(crate) const MAGIC: [u8; 6] = *b"config";
 
-const TIMEOUT: Duration = Duration::from_secs(3);
+/// In its place, this asks for a claim only if that is surely still open. It needs level 3.
+pub(crate) const CONFIRMED: [u8; 6] = *b"wanted";
+
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The config includes the successor that this node's shard has a claim for, and so that can find itself there.
-pub(super) async fn answer(stream: &mut Stream, membership: &Membership, stats: &Stats) -> io::Result<()> {
-    let (mut config, claim) = (Config::clone(&membership.current()), open_claim(stats));
+pub(crate) async fn answer(
+    stream: &mut Stream,
+    membership: &Membership,
+    claim: Option<Replacement>,
+) -> io::Result<()> {
+    let mut config = Config::clone(&membership.current());
     if let Some((place, server)) =
         claim.and_then(|claim| NodeConfig::of_claim(membership.me.shard, &claim).ok())
     {
@@ -31,22 +37,20 @@ pub(super) async fn answer(stream: &mut Stream, membership: &Membership, stats: 
     send(stream, &[line(b""), frame(&serde_json::to_vec(&config)?)].concat()).await
 }
 
-/// A replica that is out of touch may have one that has been withdrawn.
-fn open_claim(stats: &Stats) -> Option<Replacement> {
-    let stats = stats.loop_stats.lock();
-    stats.status.as_ref().filter(|it| it.waiting.is_none() && it.stall.is_none() && !it.is_cut_off)?;
-    stats.shard_state.succession.claim.clone()
-}
-
 /// Asks the node at `peer`, whose certificate names `host`.
-pub(crate) async fn ask(peer: &Address, host: &str, keys: Option<&Keys>) -> io::Result<Config> {
+pub(crate) async fn ask(
+    magic: [u8; 6],
+    peer: &Address,
+    host: &str,
+    keys: Option<&Keys>,
+) -> io::Result<Config> {
     let exchange = async {
         let tcp = TcpStream::connect(peer.to_connect()).await?;
         let mut stream = match keys {
             Some(keys) => keys.dial_host(host, tcp).await?,
             None => Stream::Left(tcp),
         };
-        send(&mut stream, &MAGIC).await?;
+        send(&mut stream, &magic).await?;
         let why = read_line(&mut stream).await?;
         if !why.is_empty() {
             return Err(io::Error::other(String::from_utf8_lossy(&why).replace(char::is_control, "?")));

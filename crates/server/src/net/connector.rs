@@ -106,6 +106,8 @@ pub(crate) struct Connector {
     /// Takes the connections that carry messages.
     pub links: Mailbox<LinkTask>,
     pub names: Names,
+    /// Takes the callers that have sent [`config_fetch::CONFIRMED`].
+    pub confirm_claim: std::sync::OnceLock<Box<dyn Fn(Stream) + Send + Sync>>,
     keys: Option<Arc<Keys>>,
     stats: Arc<Stats>,
     shutdown: Shutdown,
@@ -130,6 +132,7 @@ impl Connector {
             runtime: Handle::current(),
             links,
             names: Names::default(),
+            confirm_claim: Default::default(),
             keys,
             stats,
             shutdown,
@@ -360,9 +363,15 @@ impl Connector {
         let mut stream = preauth::secure(self.keys.as_deref(), Port::Peers, tcp, explain).await?;
         let mut magic = [0; MAGIC.len()];
         stream.read_exact(&mut magic).await?;
-        if magic == config_fetch::MAGIC {
+        if [config_fetch::MAGIC, config_fetch::CONFIRMED].contains(&magic) {
             match self.keys.as_ref().is_none_or(|keys| keys.check(&stream).is_ok()) {
-                true => config_fetch::answer(&mut stream, &self.membership, &self.stats).await?,
+                true if magic == config_fetch::CONFIRMED => {
+                    _ = self.confirm_claim.get().map(|answer| answer(stream))
+                }
+                true => {
+                    let claim = self.stats.loop_stats.lock().shard_state.succession.claim.clone();
+                    config_fetch::answer(&mut stream, &self.membership, claim).await?
+                }
                 false => send(&mut stream, &line(REVOKED.as_bytes())).await?,
             }
             return Err(io::Error::other("the caller wanted only the config"));

@@ -49,19 +49,23 @@ const BLOCKING_THREADS: usize = 32;
 ///
 /// It makes `data` the process's working directory. `config` was read from `config_path`.
 pub fn run(
-    config: Config,
+    mut config: Config,
     config_path: &Path,
     id: &str,
     data: &Path,
     security: Security,
     seals: Seals,
 ) -> Result<(), Error> {
-    let (seals, was_spare) = (seals.checked()?, spare::has_become(config_path, config.find(id)?.1));
+    let (seals, displaced) = (seals.checked()?, spare::take_place(&mut config, config_path, id));
+    // The setting is this machine's alone, and earlier releases could not read a config that has it.
+    if !std::mem::take(&mut config.all_local_users) && matches!(security, Security::LoopbackOnly) {
+        crate::net::local_users::shut_out_others();
+    }
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .max_blocking_threads(BLOCKING_THREADS)
         .build()?;
-    let result = runtime.block_on(serve(config, id, data, security, seals, was_spare));
+    let result = runtime.block_on(serve(config, id, data, security, seals, displaced));
     // Threads that still run would panic if they found it shut down.
     std::mem::forget(runtime);
     result
@@ -73,7 +77,7 @@ async fn serve(
     data: &Path,
     security: Security,
     seals: Seals,
-    was_spare: bool,
+    displaced: Option<skein_config::NodeConfig>,
 ) -> Result<(), Error> {
     let (me, own) = config.find(id)?;
     let hangups = reload::catch_hangups()?;
@@ -128,7 +132,7 @@ async fn serve(
     });
     host.state.keep_changes_ms.store(config.keep_changes.as_millis() as u64, Relaxed);
     tokio::spawn(reload::on_hangups(observer.clone(), hangups));
-    was_spare.then(|| first_start::hide_until_wanted(observer.clone()));
+    displaced.into_iter().for_each(|old| first_start::hide_until_wanted(observer.clone(), old));
     // Loading can take long, and a liveness probe must be answered meanwhile.
     tokio::spawn(http::serve(observer.clone(), security, keys.clone(), http));
 

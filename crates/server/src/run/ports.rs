@@ -232,6 +232,9 @@ pub(super) async fn accept_peers(
     (reader, counts): (Reader, Arc<KeyCounts>),
     observer: Arc<Observer>,
 ) {
+    let node = observer.clone();
+    let answer = move |stream| drop(tokio::spawn(super::first_start::answer(node.clone(), stream)));
+    observer.connector.confirm_claim.get_or_init(|| Box::new(answer));
     preauth::serve(listener, None, |tcp, _| {
         admit_peer(tcp, disk.clone(), (reader.clone(), counts.clone()), observer.clone())
     })

@@ -21,7 +21,7 @@ use axum::http::StatusCode;
 use axum::middleware::from_fn;
 use axum::routing::get;
 use axum::{Json, Router};
-use skein_config::{Address, Assignment, Config, NodeConfig};
+use skein_config::{Address, Assignment, Config, LearnerConfig, NodeConfig};
 use skein_trust::{Keys, write_secret};
 use tokio::sync::{Mutex, Notify};
 
@@ -70,12 +70,19 @@ impl Spare {
             fs::read_to_string(path).map_err(|cause| Error::OperatorFile { path: path.clone(), cause })
         };
         if !done.exists() {
-            let (Assignment { id, keys, .. }, config): (_, Config) =
+            let (Assignment { id, keys, predecessor, .. }, mut config): (_, Config) =
                 serde_json::from_str(&read(&pending)?)
                     .map_err(|cause| Error::OperatorFile { path: pending.clone(), cause: cause.into() })?;
             keys.iter().try_for_each(|keys| keys.write(&spare.dir.join("keys"), &id))?;
+            if let Some(old) = predecessor {
+                // The host's other nodes would tell everybody of a member, and ignore a learner.
+                let (place, replaces) = (config.find(&id)?.0, old.id.clone());
+                let holder = &mut config.shards[usize::from(place.shard)].nodes[usize::from(place.replica)];
+                let node = std::mem::replace(holder, old);
+                config.learners.push(LearnerConfig { replaces, node });
+                write_secret(&spare.dir.join(marker_of(&id)), "")?;
+            }
             joining::keep(&spare.config_path(), &id, &config)?;
-            write_secret(&spare.dir.join(marker_of(&id)), "")?;
             write_secret(&done, &id)?;
         }
         // It is gone already unless this start has installed it.
@@ -105,7 +112,7 @@ impl Spare {
     }
 
     fn check_writable(&self) -> Result<(), Error> {
-        fs::create_dir_all(&self.dir)
+        skein_trust::durably::create_dirs(&self.dir, 0o777)
             .and_then(|()| Ok(rustix::fs::access(&self.dir, rustix::fs::Access::WRITE_OK)?))
             .map_err(|cause| Error::Unwritable { path: self.dir.clone(), cause })
     }
@@ -125,9 +132,12 @@ impl Spare {
     }
 }
 
-/// Whether this node began as a spare.
-pub(super) fn has_become(config_path: &Path, node: &NodeConfig) -> bool {
-    config_path.with_file_name(marker_of(&node.id)).exists()
+/// If node `id` began as a spare, gives it its place in `config`, and returns the server that was listed there.
+pub(super) fn take_place(config: &mut Config, path: &Path, id: &str) -> Option<NodeConfig> {
+    let (place, own) = config.find(id).ok().filter(|_| path.with_file_name(marker_of(id)).exists())?;
+    let (own, listed) = (own.clone(), config.node(place).clone());
+    config.learn_successor(place, &own);
+    Some(listed)
 }
 
 fn marker_of(id: &str) -> String {
@@ -189,7 +199,9 @@ async fn assign(
         return Err(refused("only one of the spare and the cluster is locked"));
     }
     let peers = Vec::from_iter(assignment.peers.iter().map(|peer| (&peer.peer, &*peer.client.host)));
-    let fetched = joining::fetch(id, &peers, waiting.keys.as_deref()).await.map_err(refused)?;
+    let fetched = joining::fetch(crate::net::config_fetch::MAGIC, id, &peers, waiting.keys.as_deref())
+        .await
+        .map_err(refused)?;
     let config = joining::merged(&spare.config_path(), id, &fetched).map_err(refused)?;
     let listed = &config.find(id).map_err(refused)?.1.client;
     if *listed != spare.address {

@@ -65,7 +65,7 @@ impl Authority {
             return Err(Error::OtherAuthority(self.ca_path()));
         }
         if next.exists() {
-            let moved = std::fs::rename(&next, self.dir.join(KEY));
+            let moved = crate::durably::rename(&next, &self.dir.join(KEY));
             moved.map_err(|cause| Error::File { action: "rename", path: next, cause })?;
         }
         self.trust(&(own_params(&key)?.self_signed(&key)?.pem() + &others))

@@ -63,6 +63,19 @@ fn a_cursor_outlasts_the_replacement_of_every_server_from_snapshots() {
 }
 
 #[test]
+fn a_cursor_outlasts_the_replacement_of_a_removed_shards_heirs() {
+    let (cluster, runtime) = (Cluster::start(2), Runtime::new().unwrap());
+    let source = runtime.block_on(Source::connect([&cluster.node("s0a").client], None)).unwrap();
+    let (cursor, key) = (runtime.block_on(source.now()).unwrap(), cluster.key(1, "seat"));
+    cluster.ask("s0a", &[format!("SET {key} ann")]);
+    for words in ["remove-shard 1", "replace s0a", "replace s0b", "replace s0c"] {
+        succeeds(&mut skein(cluster.local.dir(), words));
+    }
+    let mut feed = Lines::of(&mut skein(cluster.local.dir(), &format!("feed --from {cursor}")));
+    assert_eq!(feed.transaction(), json!([set(&key, "ann")]));
+}
+
+#[test]
 fn a_reader_that_reaches_no_node_any_more_ends_with_an_error() {
     let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 1);
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();

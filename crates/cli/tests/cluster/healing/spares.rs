@@ -1,6 +1,7 @@
 //! Deployments, whose spares have nothing but what the manual gives them. Host N is 127.0.0.N.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::process::Command;
 use std::time::Duration;
 
@@ -224,6 +225,16 @@ fn a_spare_that_has_accepted_takes_no_place_once_its_claim_is_cancelled() {
         prod.remote().assign_spare(S0C, &server, None).ok();
         prod.path(&format!("etc5/spare-{}.id", server.client.port)).exists()
     });
+    let shared = skein_cluster::Config::load(prod.path("etc5/cluster.toml")).unwrap();
+    assert_eq!(shared.node(S0C).id, "s0c", "the host's other nodes would spread it");
+    // A follower could not know whether the claim has been withdrawn.
+    let vouches = |node: &NodeConfig| {
+        let (mut peer, mut answer) =
+            (std::net::TcpStream::connect(node.peer.to_connect()).unwrap(), Vec::new());
+        peer.write_all(b"wanted").and_then(|()| peer.read_to_end(&mut answer)).ok();
+        String::from_utf8_lossy(&answer).contains(&server.id)
+    };
+    eventually("the leader alone to vouch", || shared.nodes().filter(|(_, node)| vouches(node)).count() == 1);
     succeeds(&mut prod.skein("replace --dir prod s0c --cancel"));
 
     let mut late = prod.skein(&format!("{spare} --data data5"));
@@ -290,7 +301,12 @@ fn the_unit_of_a_spare_leaves_what_the_unit_of_a_node_needs() {
     });
     let id = succeeds(&mut prod.unit_command("skein-spare@.service", "ExecStart=", &address));
     prod.spawn("new", prod.unit_command("skein@.service", "ExecStart=", id.trim()));
-    assert_eq!(prod.wait_for_successors(1)[0].id, id.trim());
+    let mut cluster = prod.remote();
+    let seed = cluster.config.first_node().clone();
+    eventually("it to take its place", || {
+        cluster.config = cluster.config_of(&seed, TIMEOUT).unwrap();
+        cluster.config.node(S0C).id == id.trim() && is_healed(&cluster.status(TIMEOUT).unwrap())
+    });
 }
 
 #[test]
