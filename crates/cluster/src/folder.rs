@@ -39,7 +39,6 @@ pub(crate) fn edit<T>(dir: &Path, change: impl FnOnce(&mut Config) -> Result<T, 
     let before = config.clone();
     let result = change(&mut config)?;
     retire_servers(dir, &before, &config)?;
-    save(&config, &dir.join(CONFIG_FILE), dir)?;
     let list = dir.join("nodes.txt");
     if let Ok(text) = fs::read_to_string(&list) {
         let mut lines: Vec<_> =
@@ -47,6 +46,7 @@ pub(crate) fn edit<T>(dir: &Path, change: impl FnOnce(&mut Config) -> Result<T, 
         lines.sort_by_key(|line| text.find(line).unwrap_or(usize::MAX));
         durably::write(&list, &lines.concat()).while_trying_to("write", &list)?;
     }
+    save(&config, &dir.join(CONFIG_FILE), dir)?;
     Ok(result)
 }
 
