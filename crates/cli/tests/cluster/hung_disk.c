@@ -3,7 +3,8 @@
  * While it has the file PID.unreadable, its reads fail. While it has PID.reads, those of the thread that this names wait.
  * PID.large does the same to reads of 64 KiB or more. While it has PID.folders, its listings of folders wait.
  * While it has PID.failing, its writes reach the disk, and then fail.
- * While the folder has the file `cold`, each read takes 20 ms, and leaves nothing of its file in the page cache. */
+ * While the folder has the file `cold`, each read takes 20 ms, and leaves nothing of its file in the page cache.
+ * It also makes the file cold.THREAD. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -43,6 +44,10 @@ ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
     char path[4096];
     snprintf(path, sizeof path, "%s/cold", getenv("HUNG_DISKS"));
     if (access(path, F_OK) == 0) {
+        char thread[17] = "";
+        prctl(PR_GET_NAME, thread);
+        snprintf(path, sizeof path, "%s/cold.%s", getenv("HUNG_DISKS"), thread);
+        close(open(path, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
         usleep(20000);
         ssize_t read = syscall(SYS_pread64, file, bytes, length, offset);
         posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
