@@ -52,6 +52,7 @@ A few words come up everywhere:
 - [Restarting one of five while another is down](five-replicas.md)
 - [Restarting while a peer is dead](exclusion.md), a design that was removed
 - [Serving with a majority](rollback-tolerance.md)
+- [Parity in each table](parity.md)
 - [Counting every replica](counting-every-replica.md)
 - [Restarting on a seal in the machine's memory](seals.md)
 - [Planned reboots: a peer keeps the seal](planned-reboots.md)

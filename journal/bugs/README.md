@@ -5,6 +5,21 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Acknowledged writes were lost or undone
 
+- [Sidekiq and Celery lose jobs while only some of their keys' shards are down](another-shards-outage-loses-jobs.md)
+- [Until the upgrade was finalized, a consumer that had closed took a later entry](closed-consumer-takes-before-finalizing.md)
+- [Dramatiq never runs the jobs of a worker that has died](dramatiq-never-recovers-a-dead-workers-jobs.md)
+- [An export that is cut to nothing looks like an empty cluster's](empty-export-looks-whole.md)
+- [A following backup offered moments that it lacked, while a transaction was in doubt](follow-claims-a-moment-behind-a-transaction-in-doubt.md)
+- [A following backup lost four seconds if an upload took 0.2 s](follow-falls-behind-a-distant-store.md)
+- [A following backup went on in a place that had lost its label](follow-fills-an-emptied-place-in-vain.md)
+- [A forced shard took another's empty disks as proof that no slot had moved](forced-shard-overlooks-lost-disks.md)
+- [After a whole shard went back with its clock, its nodes used old transaction ids](ids-repeat-after-a-rollback.md)
+- [After a rollback, a restore took the backup of the abandoned history](restore-picks-an-abandoned-history.md)
+- [`restore --until` ended lifetimes early by the length of an outage](until-shortens-lifetimes-after-a-reboot.md)
+- [`restore --until` lacked seconds of writes after an outage, or long after a wrong clock](until-stops-at-a-later-dated-transaction.md)
+- [A wall clock that was wrong for a second took live keys from an export, or from later restores](wrong-clock-drops-keys-from-copies.md)
+- [A suspended machine's wrong clock ended lifetimes and tokens early](suspended-machine-ends-lifetimes-early.md)
+- [A lifetime runs before its transaction takes effect](lifetime-runs-before-its-turn.md)
 - [An abandoned folder's snapshot replaced a damaged store](abandoned-snapshot-replaces-a-damaged-store.md)
 - [A backup lacks a removed shard's slots, and verifies](backup-lacks-a-removed-shards-slots.md)
 - [A worker that had closed took a job that was pushed afterwards](closed-waiter-takes-a-later-job.md)
@@ -66,6 +81,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Files were destroyed
 
+- [A power cut took back what the tools had written](operators-files-are-not-synced.md)
 - [A node deleted or overwrote single files that were moved into its folder](moved-in-files-are-deleted.md)
 - [`skein remove-shard` dropped the only whole change log](removed-shard-loses-its-changes.md)
 - [The replica with the last copy of a commit panicked, and then overwrote it](old-disks-panic-and-erase-last-copy.md)
@@ -101,6 +117,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [`RANDOMKEY` never drew most keys of a hash tag](randomkey-never-draws-most-keys-of-a-tag.md)
+- [A feed's copy in Redis lacks the deleted entries that `XGROUP RESTORE` makes pending in a large stream](redis-copy-lacks-deleted-pending-entries.md)
 - [An added shard opens a deployment that awaits its restore](added-shard-opens-an-awaiting-deployment.md)
 - [A following backup took an old restore for a new one, and stopped saving](follow-takes-an-old-restore-for-a-new-one.md)
 - [A half-restored cluster is backed up and exported](half-restored-cluster-is-exported.md)
@@ -185,6 +203,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Security holes
 
+- [`skein up` gave every user of the machine all rights](any-local-user-gets-in.md)
+- [A server that began as a spare kept a valid spare's key](spares-key-outlives-its-server.md)
 - [Another local user could leave a node without a seal](another-user-takes-the-folder-of-seals.md)
 - [A browser that followed the manual trusted the cluster's authority for every site](browser-trusts-the-authority-for-every-site.md)
 - [A cancelled learner's key still counted as a node's](cancelled-learners-key-still-works.md)
@@ -226,6 +246,13 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A shard stopped, or a replica never healed
 
+- [A dead spare's claim blocked its shard, and a cancelled one could still start](dead-spares-claim-blocks-its-shard.md)
+- [Five replicas with a hung disk and a slow one can take over 20 s to find a leader](five-replicas-elect-slowly-beside-a-hung-disk.md)
+- [The healer left two dead of five alone, took a misspelt zone, and ran on without a cluster](healer-leaves-work-to-an-operator.md)
+- [A hung disk can silence its node](hung-disk-silences-its-node.md)
+- [A node that joined during a replacement took the claimed successor to be in place](joining-node-announces-anothers-successor.md)
+- [A flipped bit or a bad sector stopped a shard if no peer could supply the range](one-bad-sector-stops-a-shard.md)
+- [`rebalance` and `remove-shard` could fill a target's disks](plan-fills-a-targets-disk.md)
 - [A forced start gives slots back to a removed shard](forced-start-revives-a-removed-shard.md)
 - [An added shard whose servers are gone cannot be removed](dead-empty-shard-cannot-be-removed.md)
 - [A healer replaced one place again and again, whatever `--per-hour` said](healer-ignores-its-hourly-limit.md)
@@ -286,6 +313,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A failed shard held up healthy ones
 
+- [The Rust client waited for a shard that did not have its key](rust-client-needs-an-unrelated-shard.md)
+- [A transfer between two hot accounts holds up the readers of one while the other's leader is paused](transfer-in-doubt-holds-two-hot-accounts.md)
 - [The waiters of a failed shard delay a healthy shard's queue](dead-waiters-delay-a-healthy-queue.md)
 - [A `FLUSHALL` that met a failing shard stopped every shard](flushall-in-doubt-stops-every-shard.md)
 - [An acknowledged write stayed locked on a healthy shard](acknowledged-write-stays-locked-on-a-healthy-shard.md)
@@ -303,6 +332,19 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [Hundreds of blocking pops had their pipeline's later writes refused](blocking-pops-split-a-pipeline.md)
+- [A script with many short rounds was refused for ever](brief-runs-do-not-count-as-a-scripts-time.md)
+- [A BullMQ queue stopped for good once 1,000 jobs were due](bullmq-batch-passes-the-limit-on-operations.md)
+- [An overload of cold reads stalls event loops](cold-overload-leaves-bookings-unanswered.md)
+- [New tokens were `EXPIRED` while a shard's clocks were an hour ahead](fast-clock-shuts-out-new-tokens.md)
+- [A shard that had been forced to start could not be removed](forced-shard-cannot-be-removed.md)
+- [A shard with full disks could not be backed up or exported](full-shard-cannot-be-backed-up.md)
+- [A full shard refused pops, `HDEL`, `EXPIRE`, reads across shards and new tokens](full-shard-refuses-removals.md)
+- [Requests for moving slots wait for several commits](moving-slots-pause.md)
+- [A paused node held up `skein remove-shard` for a minute](paused-node-holds-up-a-removal.md)
+- [`skein restart` got requests refused when cores were short](restart-starves-a-shared-machine.md)
+- [A live client's writes were refused for the length of its queue](shared-connection-is-refused-for-its-queue.md)
+- [Refusals came late after a stall, or with a write under way](stall-passes-for-distance.md)
 - [During a slow move, the target refused every write that gave a lifetime](arriving-lifetimes-refuse-the-targets-writes.md)
 - [A block that reads back two lifetimes of 1.5 s is refused for ever](block-cannot-read-back-its-ttls.md)
 - [A crowd of scripts that count subscribers is refused until the upgrade is finalized](counting-scripts-are-refused-before-finalizing.md)
@@ -370,6 +412,12 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
+- [A cursor failed if all ticks of a move were lost](lost-ticks-break-a-cursor.md)
+- [Replacing all servers of a shard lost its recent changes](replacements-lose-recent-changes.md)
+- [`skein restart` failed while a shard was leaving](restart-fails-on-a-leaving-shard.md)
+- [An import from another Skein fails for a stream with very many groups or consumers](scan-cannot-list-many-consumers.md)
+- [Successors can get a change log that has a gap](successors-inherit-a-gap.md)
+- [A wiped successor did not report its empty disk](wiped-successor-raises-no-alert.md)
 - [Some releases of Redis and Valkey reject the `DUMP` of a stream with a word of 16,378 bytes](dump-of-a-stream-does-not-suit-every-redis.md)
 - [A second import took a group with 80,000 consumers for another value](import-cannot-compare-many-consumers.md)
 - [Could a `WATCH` miss a flush because a move's target rejected the news of it?](last-flush-rejected-by-a-target.md)

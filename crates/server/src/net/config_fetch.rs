@@ -24,7 +24,11 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The first config includes the successor that this node's shard has a claim for, and so that can find itself there. The second is for
 /// any other node, which would announce that successor, and so end a server whose place nobody has taken.
-pub(crate) async fn answer(stream: &mut Stream, membership: &Membership, claim: Option<Replacement>) -> io::Result<()> {
+pub(crate) async fn answer(
+    stream: &mut Stream,
+    membership: &Membership,
+    claim: Option<Replacement>,
+) -> io::Result<()> {
     let mut config = Config::clone(&membership.current());
     let unclaimed = frame(&serde_json::to_vec(&config)?);
     if let Some((place, server)) =
@@ -35,6 +39,14 @@ pub(crate) async fn answer(stream: &mut Stream, membership: &Membership, claim: 
     send(stream, &[line(b""), frame(&serde_json::to_vec(&config)?), unclaimed].concat()).await
 }
 
+/// Asks the node at `peer`, whose certificate names `host`, on behalf of node `id`.
+pub(crate) async fn ask(
+    magic: [u8; 6],
+    id: &str,
+    peer: &Address,
+    host: &str,
+    keys: Option<&Keys>,
+) -> io::Result<Config> {
     let exchange = async {
         let tcp = TcpStream::connect(peer.to_connect()).await?;
         let mut stream = match keys {
