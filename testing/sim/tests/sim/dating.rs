@@ -378,23 +378,24 @@ fn a_block_does_not_show_a_time_from_before_a_write_that_it_sees() -> TestResult
 /// Shard 1 stalls for 400 ms. Until then a read finds no `new0`, so the request takes effect later.
 #[test]
 fn a_lifetime_that_a_request_gives_and_shows_is_true_when_it_takes_effect() -> TestResult {
-    for (verb, is_script) in
-        [("pttl", false), ("ttl", false), ("pexpiretime", false), ("pttl", true), ("ttl", true)]
+    let cases = [("pttl", false), ("ttl", false), ("pexpiretime", false), ("pttl", true), ("ttl", true)];
+    // The longer lifetime would get no date for its wait alone.
+    for ((verb, is_script), given_ms) in cases.into_iter().flat_map(|case| [(case, 3_000), (case, 3_000_000)])
     {
         let mut cluster = TestCluster::new(settings(2))?;
         let source = format!(
-            "redis.call('SET', KEYS[1], 'a', 'PX', 3000) redis.call('ADD', KEYS[2], 1) return redis.call('{verb}', KEYS[1])"
+            "redis.call('SET', KEYS[1], 'a', 'PX', {given_ms}) redis.call('ADD', KEYS[2], 1) return redis.call('{verb}', KEYS[1])"
         );
         let request = match is_script {
             true => cluster.eval("s0b", &source, &["new0".into(), "n1".into()])?,
-            false => cluster.ask("s0b", &format!("set new0 a for 3000, add n1 1, {verb} new0"))?,
+            false => cluster.ask("s0b", &format!("set new0 a for {given_ms}, add n1 1, {verb} new0"))?,
         };
         (0..3).for_each(|replica| cluster.world.pause(NodeId { shard: 1, replica }, 400 * DELAY_US));
         cluster.run(390 * DELAY_US)?;
         ensure(cluster.call("s0a", "get new0")? == [Output::Nil], ("another order", verb, is_script))?;
         cluster.wait_for(request)?;
         let left_ms = cluster.left_ms("s0a", "new0")?;
-        ensure(left_ms > 2_950, (verb, is_script, left_ms))?;
+        ensure(left_ms > given_ms - 50, (verb, is_script, left_ms))?;
     }
     Ok(())
 }
