@@ -403,3 +403,12 @@ A second model review of the race's final form adds two points. The one slowest 
 
 `the_audit_finds_a_false_decline_and_a_reply_that_cannot_be` failed once, in a run whose process stalled for half a second and whose clients timed out 46 times. It planted one wrong reply,
 which a client that has timed out never reads. Now each resend of that one transfer gets it too. A model review found that as strict. Sixteen staged pauses did not reproduce the failure.
+
+## Two clocks in the second of two scripts
+
+Seed 2607 of `--lifetimes --resize` broke strict serializability, and the checker was wrong. A block's first script read the `PTTL`s of two slots of one shard, and its second those of two shards, which is an error.
+The model took that error to mean that no two slots shared a shard, and so expected it of the first script. With moves it now expects it where the client was told, and there the script must still read a further slot. Other seeds are checked as before.
+
+## Restored
+
+Runs with many lifetimes are paced as on a crowded machine again, in every other 4,096 seeds, which leaves the sample of their coverage floor as it was. The slow test of hostile Lua is no longer ignored. CI upgrades from the real previous release.

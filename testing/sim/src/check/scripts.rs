@@ -49,8 +49,9 @@ pub(super) fn writes(
         Verdict::No(rejection) => (Answer::Rejected(rejection), state.clone()),
         _ => match steps.iter().find(|step| matches!(&step.op, Op::Eval(eval) if eval.source.is_none())) {
             Some(step) => return is_told(&failure(step.position, Cause::NoSuchScript)).then(Vec::new),
-            None => Model { has_one_clock: had_one_clock(call, applied), ..Model::new(state, timestamp) }
-                .run(steps),
+            None => {
+                Model { apart_from: apart_from(call, applied), ..Model::new(state, timestamp) }.run(steps)
+            }
         },
     };
     let is_as_logged = applied.is_none_or(|steps| {
@@ -73,14 +74,16 @@ pub(super) fn writes(
         .then(|| changed.map(|key| (key.clone(), after.get(key).cloned())).chain(saved).collect())
 }
 
-/// Whether keys of different slots may have been on one shard, and the request has not failed because they were not.
-fn had_one_clock(call: &Call, applied: Option<&[Step]>) -> bool {
-    call.may_meet_move
-        && match &call.reply {
-            Some(Ok(Answer::ScriptFailed(failure))) => failure.cause != Cause::Error(TWO_CLOCKS.into()),
-            Some(_) => true,
-            None => applied.is_some(),
+/// The position from which a further slot counts as another shard. With moves, slots may have shared one until the request failed for that.
+fn apart_from(call: &Call, applied: Option<&[Step]>) -> u32 {
+    match &call.reply {
+        _ if !call.may_meet_move => 0,
+        Some(Ok(Answer::ScriptFailed(failure))) if failure.cause == Cause::Error(TWO_CLOCKS.into()) => {
+            failure.position
         }
+        None if applied.is_none() => 0,
+        _ => u32::MAX,
+    }
 }
 
 /// Whether `answer` names the first requirement that is false if the steps run one at a time, or rightly names none.
@@ -119,7 +122,7 @@ struct Model<'a> {
     rejections: Vec<(Rejection, Option<u32>)>,
     /// The slots of the keys whose `PTTL`s were asked for. All simulated keys of a shard are in one slot.
     pttl_slots: BTreeSet<u16>,
-    has_one_clock: bool,
+    apart_from: u32,
 }
 
 impl<'a> Model<'a> {
@@ -132,7 +135,7 @@ impl<'a> Model<'a> {
             call: None,
             rejections: Vec::new(),
             pttl_slots: BTreeSet::new(),
-            has_one_clock: false,
+            apart_from: 0,
         }
     }
 
@@ -195,7 +198,9 @@ impl<'a> Model<'a> {
             Err(Failure::OutOfMemory) => Err(Blob::from(format!(
                 "ERR script used too much memory: the limit is {MAX_SCRIPT_MEMORY_BYTES} bytes; nothing was applied"
             ))),
-            Err(Failure::Stopped) if self.pttl_slots.len() > 1 => Err(Blob::from(TWO_CLOCKS)),
+            Err(Failure::Stopped) if self.pttl_slots.len() > 1 && self.position >= self.apart_from => {
+                Err(Blob::from(TWO_CLOCKS))
+            }
             Err(Failure::Stopped) => Err(Blob::from(format!(
                 "ERR script is too expensive: the limit is {} bytes of keys and values read and written; split it",
                 Recorder::MAX_COST_BYTES
@@ -235,9 +240,9 @@ impl Host for Model<'_> {
         let words: Vec<_> =
             words.iter().map(|word| str::from_utf8(word).expect("scripts use text")).collect();
         if let ["PTTL", name] = words[..]
-            && !self.has_one_clock
             && self.pttl_slots.insert(skein_data::slot_of(name.as_bytes()))
             && self.pttl_slots.len() > 1
+            && self.position >= self.apart_from
         {
             return Err(Stop);
         }
