@@ -117,6 +117,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [A stopping node gave a wrong reply to the command behind a blocking pop](stop-gives-a-wrong-reply-behind-a-pop.md)
 - [`RANDOMKEY` never drew most keys of a hash tag](randomkey-never-draws-most-keys-of-a-tag.md)
 - [A feed's copy in Redis lacks the deleted entries that `XGROUP RESTORE` makes pending in a large stream](redis-copy-lacks-deleted-pending-entries.md)
 - [An added shard opens a deployment that awaits its restore](added-shard-opens-an-awaiting-deployment.md)
@@ -246,6 +247,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A shard stopped, or a replica never healed
 
+- [A spare or healer of 0.2.0 lets a withdrawn spare shut out a sound server](old-spare-ignores-a-withdrawal.md)
 - [A dead spare's claim blocked its shard, and a cancelled one could still start](dead-spares-claim-blocks-its-shard.md)
 - [Five replicas with a hung disk and a slow one can take over 20 s to find a leader](five-replicas-elect-slowly-beside-a-hung-disk.md)
 - [The healer left two dead of five alone, took a misspelt zone, and ran on without a cluster](healer-leaves-work-to-an-operator.md)

@@ -192,7 +192,7 @@ impl Pipeline {
         self.warm_ahead();
         let entry = self.queue.pop_front().expect("there is an entry to answer");
         self.size_bytes -= entry.size_bytes;
-        self.guarding = Watches::default();
+        (self.guarding, self.stock) = (Watches::default(), None);
         if self.queue.is_empty() {
             self.queue.shrink_to(KEPT_ENTRIES);
         }

@@ -85,3 +85,15 @@ fn a_blocked_consumer_sends_no_write_until_it_has_seen_an_entry() {
         assert!(ask(memory, session, &format!("{read} s u > >")).starts_with("-NOGROUP No such key 'u'"));
     }
 }
+
+#[test]
+fn the_count_for_a_pop_that_is_refused_meanwhile_takes_no_other_answer() {
+    let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+    ask(memory, &mut Session::new(2), "RPUSH q a b c ; SET n 7");
+    memory.window.now_ms = 500;
+    send(session, &["BLPOP q 0 ; GET n"; 10].join(" ; "));
+    let Some((id, count)) = session.poll_request(memory) else { panic!() };
+    session.refuse_writes("it stops");
+    memory.answer(session, id, count);
+    assert_eq!(ask(memory, session, "PING"), format!("{}+PONG", "-REFUSED it stops $1 7 ".repeat(10)));
+}
