@@ -247,6 +247,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A shard stopped, or a replica never healed
 
+- [A withdrawn spare told a joining node that it was a member](hidden-spare-tells-a-joiner-it-is-a-member.md)
 - [A spare or healer of 0.2.0 lets a withdrawn spare shut out a sound server](old-spare-ignores-a-withdrawal.md)
 - [A dead spare's claim blocked its shard, and a cancelled one could still start](dead-spares-claim-blocks-its-shard.md)
 - [Five replicas with a hung disk and a slow one can take over 20 s to find a leader](five-replicas-elect-slowly-beside-a-hung-disk.md)
@@ -334,6 +335,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [A forced shard cannot be removed while a node of another shard is down](forced-shards-removal-needs-every-node.md)
 - [Hundreds of blocking pops had their pipeline's later writes refused](blocking-pops-split-a-pipeline.md)
 - [A script with many short rounds was refused for ever](brief-runs-do-not-count-as-a-scripts-time.md)
 - [A BullMQ queue stopped for good once 1,000 jobs were due](bullmq-batch-passes-the-limit-on-operations.md)

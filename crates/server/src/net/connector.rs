@@ -365,6 +365,7 @@ impl Connector {
         stream.read_exact(&mut magic).await?;
         if [config_fetch::MAGIC, config_fetch::CONFIRMED].contains(&magic) {
             match self.keys.as_ref().is_none_or(|keys| keys.check(&stream).is_ok()) {
+                true if self.is_hidden() => send(&mut stream, &line(b"it is no member yet")).await?,
                 true if magic == config_fetch::CONFIRMED => {
                     _ = self.confirm_claim.get().map(|answer| answer(stream))
                 }

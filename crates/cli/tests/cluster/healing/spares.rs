@@ -241,6 +241,7 @@ fn a_spare_that_has_accepted_takes_no_place_once_its_claim_is_cancelled() {
     let _late = Server(late.stderr(fs::File::create(prod.path("late.log")).unwrap()).spawn().unwrap());
     eventually("it to ask", || fs::read_to_string(prod.path("late.log")).unwrap().contains("knows no node"));
     std::thread::sleep(Duration::from_secs(1));
+    assert!(!vouches(&server), "a node that joins through it would spread it");
     assert_eq!(prod.ask("s0c", "SET seat ann"), ok());
     assert_eq!(prod.remote().config_of(prod.remote().config.node(S0B), TIMEOUT).unwrap().node(S0C).id, "s0c");
 }
