@@ -89,3 +89,20 @@ Of seeds 0 to 199, 14 now miss a bound, against 11. Eight are the same, three pa
 ## After voting last
 
 [That change](../needless-refusals.md#bystanders-of-a-hot-account) and its neighbours left 7 misses, against 10 just before. That too may be only the reshuffle. Seed 130 fell from 98% of its bystanders to 84%, which was not traced.
+
+## After refusing a failed shard sooner
+
+With [that fix](stall-passes-for-distance.md), seed 76 recovers in 2.1 s. It took exactly 2 s before. **No real cost was found, and none was removed: the seed lies at its bound, and moves by chance.**
+Each of the fix's three rules was counted in that run, and then taken out.
+
+| Taken out | How often it acts | Recovery without it |
+| --- | --- | --- |
+| Refusing a request by its own age (`Job::gives_up_on`) | Never | 2.1 s |
+| Abandoning what needs a failed shard | Four times, all 0.43 s into the pause of 3 s | 2.1 s |
+| The ping that checks a distance | Nine times, once on each node of the other shards. Each had taken the pause for a round trip of 0.3 to 0.9 s. | 2.3 s |
+| All three | | 2 s, with the same report as before the fix |
+
+In this run none acts on a shard that is only slow, and leaving out nine pings makes the recovery 0.2 s longer. The cause of the miss is the one in the first table, which already names this seed.
+It is not in the list, so the sweep fails on it.
+
+Two ideas were not measured. The check could go to the replica that answered first, since a leader is busiest just after a stall. And a leader need not hurry to abandon a transaction whose delegate is in the failed shard.
