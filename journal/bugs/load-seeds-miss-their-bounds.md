@@ -103,6 +103,6 @@ Each of the fix's three rules was counted in that run, and then taken out.
 | All three | | 2 s, with the same report as before the fix |
 
 In this run none acts on a shard that is only slow, and leaving out nine pings makes the recovery 0.2 s longer. The cause of the miss is the one in the first table, which already names this seed.
-It is not in the list, so the sweep fails on it.
+It is not in the list, so the second and the third rule were taken out again.
 
 Two ideas were not measured. The check could go to the replica that answered first, since a leader is busiest just after a stall. And a leader need not hurry to abandon a transaction whose delegate is in the failed shard.

@@ -1,6 +1,6 @@
 # Refusals came late after a stall, or with a write under way
 
-Status: fixed. Found by a model reading the fix for [distant reads](distant-read-is-refused.md).
+Status: open. Found by a model reading the fix for [distant reads](distant-read-is-refused.md).
 
 ## How it showed
 
@@ -14,13 +14,13 @@ A failed shard is promised to be refused within half a second, while the manual 
 
 ## Fix
 
-After an answer has set a distance, another ping goes with the next request. A leader abandons what needs a failed shard, unless its followers still hear a leader: that partition is about to be mended. A request is refused by its own age once its shard has been suspected for nearly a failover.
-The 0.7 s are now only for overload and contention.
+Only of the third cause: a request is refused by its own age once its shard has been suspected for nearly a failover.
 
 ## Test
 
-`a_stall_before_a_failure_delays_no_refusal` and `a_stall_lengthens_no_deadline` in `testing/sim/tests/sim/refusing.rs`, with the mutants `FailedShardGetsTheWholeDeadline` and `DistanceIsNotChecked`.
+`a_stall_before_a_failure_delays_no_refusal` and `a_stall_lengthens_no_deadline` in `testing/sim/tests/sim/refusing.rs` are expected to fail.
 
-## Cost
+## Attempts that failed
 
-One more ping for each measurement. A write of several shards no longer outwaits an outage of 0.4 to 0.7 s, and is refused as new requests are.
+[A patch](../patches/quick-refusals-after-a-stall.patch) makes both pass. After an answer has set a distance, another ping goes with the next request. And a leader abandons what needs a failed shard, unless its followers still hear a leader.
+With it [load seed 76](load-seeds-miss-their-bounds.md#after-refusing-a-failed-shard-sooner) misses its bound by 0.1 s. The list of excused seeds may only shrink, so the patch waits for a quicker recovery from overload.

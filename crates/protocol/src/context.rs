@@ -160,16 +160,10 @@ impl Context {
         } else if !self.is_learner {
             self.send_waiting(to);
             let ping = self.measurements.ping(to, &message, self.now_us, &self.settings.timing);
-            let has_deadline = matches!(
-                message,
-                Message::Request(Request::Part { .. } | Request::Read(..) | Request::QueryStatus(_))
-            );
             self.effects.push(Effect::Send(to, message));
             if let Some(ping) = ping {
                 self.ping_monotonic_us = self.monotonic_us;
                 self.effects.push(Effect::Send(to, ping));
-            } else if has_deadline && self.distances.take_check(to.shard) {
-                self.effects.push(Effect::Send(to, Message::Ping(self.now_us)));
             }
         }
     }
