@@ -15,8 +15,8 @@ use crate::time::pacing::Pacing;
 use crate::time::shard_clock::ShardClock;
 use crate::time::traces::Tracer;
 use crate::{
-    Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Request, Routing, Settings,
-    TimeReading, Timing, TxnId,
+    Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Routing, Settings, TimeReading,
+    Timing, TxnId,
 };
 
 /// A large message is not considered lost or late until a link of this speed could have carried it.
