@@ -412,3 +412,7 @@ The model took that error to mean that no two slots shared a shard, and so expec
 ## Restored
 
 Runs with many lifetimes are paced as on a crowded machine again, in every other 4,096 seeds, which leaves the sample of their coverage floor as it was. The slow test of hostile Lua is no longer ignored. CI upgrades from the real previous release.
+
+## Mutants that newer rules hid
+
+`DirectWriteIsReleasedEarly` and `EmptyLearnerJoinsAnUnsafeRecovery` survived once a second rule covered each, so they take that out too. `LoadInAnyOrder` made one seed of its test panic, which is no verdict, so the seeds catch it now.
