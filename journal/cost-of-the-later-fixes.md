@@ -12,3 +12,14 @@ Every run committed 57,559 a second, with a clean audit.
 | With the fixes | 250, 252, 246 | 23.0, 22.0, 19.4 |
 
 The median CPU is 4% higher. But the host grew quieter from run to run, and the quietest pair differs by −1.5%, so three runs cannot tell that from noise. The peak rate was not measured.
+
+## From 86ba6698 to 9eb8b195
+
+The method is the same, and again every run committed 57,559 a second with a clean audit. After each, one connection sent 50,000 `SET`s of random keys, 100 at a time.
+
+| Build | Servers' CPU for a booking, µs | Cross-shard p99, ms | The `SET`s, s |
+| --- | --- | --- | --- |
+| 86ba6698 | 237, 254, 251 | 32.5, 22.0, 22.0 | 4.01, 3.78, 3.78 |
+| 9eb8b195 | 250, 236, 255 | 24.9, 69.5, 21.8 | 5.28, 5.08, 5.25 |
+
+Bookings show no cost. The run with 69.5 ms waited longest for the host's cores. A pipeline that writes to several shards takes 39% longer, most likely for [the fix of pipelined neighbours](bugs/pipelined-neighbour-locks-a-healthy-key.md).

@@ -416,3 +416,16 @@ Runs with many lifetimes are paced as on a crowded machine again, in every other
 ## Mutants that newer rules hid
 
 `DirectWriteIsReleasedEarly` and `EmptyLearnerJoinsAnUnsafeRecovery` survived once a second rule covered each, so they take that out too. `LoadInAnyOrder` made one seed of its test panic, which is no verdict, so the seeds catch it now.
+
+## Looser at 9eb8b195, and not yet restored
+
+Two model reviews read the tests that changed since 86ba6698. They accepted the correction of the model's two clocks, though an error that comes one script late now passes with moves. They found these looser:
+
+- Parity mends the bits that `skein-lab check` flips, so that seldom needs a peer's repair. The simulators' random rot needs one only four times in five.
+- `cold_overload.rs` resends after a closed connection, so nothing asserts that every request gets a reply.
+- The tests of inherited transactions begin with a larger margin, and none has the former staging. The test of a full shard's reserve floods neither `HDEL` nor `DEL` under new tokens.
+- `assert_within_limits` exempts scripts from the count of steps below level 3 too.
+- The two expected failures in `refusing.rs` stop at their first late case, so they do not guard the cases that pass.
+- Two mutants now take out two rules each.
+- The tests of the saved rejection, the cluster-mode scan and `PUBLISH`'s count pin what is not fixed. The crowds of counting scripts have only a test in memory.
+- The test of paced restarts no longer forbids refusals. Two tests of withdrawals wait longer than they first did.
