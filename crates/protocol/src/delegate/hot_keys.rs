@@ -60,8 +60,15 @@ struct KeyWindow {
     /// Attempts with lower sequence numbers were sent before it last narrowed, so warnings about them are ignored.
     narrowed_before: u64,
     congested_us: u64,
-    /// Since when the key has been held by a transaction in doubt, if it is.
-    stalled_since_us: Option<u64>,
+    /// A leader's latest word, if that was of a transaction in doubt.
+    doubt: Option<Doubt>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Doubt {
+    heard_us: u64,
+    /// For how long it had held the key by then.
+    lasted_us: u64,
 }
 
 impl KeyWindow {
@@ -71,7 +78,7 @@ impl KeyWindow {
 
     fn admits(&self, job: &Job, cx: &Context) -> bool {
         let bypasses = job.is_urgent() || (job.is_rerun() && self.reserved > 0);
-        self.has_room(cx) || (bypasses && self.stalled_since_us.is_none())
+        self.has_room(cx) || (bypasses && self.doubt.is_none())
     }
 
     fn resize(&mut self, size: f64, cx: &Context) {
@@ -122,7 +129,7 @@ impl HotKeys {
         }
         let shut = hot.iter().filter(|id| self.windows.get(id).is_some_and(|window| !window.admits(job, cx)));
         // Requests for the same keys must share a queue, or those in one could keep passing those in the other.
-        let worst = shut.min_by_key(|id| (!self.is_lost(id, cx), !has_queue(id)));
+        let worst = shut.min_by_key(|id| (!self.is_lost(id, job, cx), !has_queue(id)));
         worst.cloned().map_or(Ok(hot), Err)
     }
 
@@ -130,10 +137,11 @@ impl HotKeys {
         self.windows.get(id).is_none_or(|window| window.has_room(cx))
     }
 
-    /// Whether a transaction in doubt has held the key for longer than a failover takes.
-    pub fn is_lost(&self, id: &KeyClass, cx: &Context) -> bool {
-        let since_us = self.windows.get(id).and_then(|window| window.stalled_since_us);
-        since_us.is_some_and(|since_us| cx.now_us - since_us > cx.timing.failover_us())
+    /// Whether a transaction in doubt has held the key for longer than a failover takes. Nobody tells a delegate that a
+    /// doubt has ended, so only what it has heard since `job` arrived counts.
+    pub fn is_lost(&self, id: &KeyClass, job: &Job, cx: &Context) -> bool {
+        let doubt = self.windows.get(id).and_then(|window| window.doubt);
+        doubt.is_some_and(|it| it.heard_us >= job.arrived_us && it.lasted_us > cx.timing.failover_us())
     }
 
     pub fn on_sent(&mut self, job: &Job, ids: &[KeyClass]) {
@@ -148,7 +156,7 @@ impl HotKeys {
     pub fn on_ended(&mut self, id: &KeyClass, end: End, has_queue: bool, cx: &Context) {
         // The window may have been dropped since, and even made anew.
         let Some(window) = self.windows.get_mut(id) else { return };
-        if end != End::Congested && window.stalled_since_us.take().is_some() {
+        if end != End::Congested && window.doubt.take().is_some() {
             window.resize(1.0, cx);
         }
         if end == End::Stale {
@@ -178,8 +186,7 @@ impl HotKeys {
         if sequence >= window.narrowed_before {
             cx.mark(Mark::KeyWindowNarrowed);
             window.narrowed_before = next;
-            window.stalled_since_us =
-                warning.stalled_us.map(|stalled_us| cx.now_us.saturating_sub(stalled_us));
+            window.doubt = warning.stalled_us.map(|lasted_us| Doubt { heard_us: cx.now_us, lasted_us });
             window.resize(
                 if warning.stalled_us.is_some() { window.size.min(1.0) } else { window.size } / 2.0,
                 cx,

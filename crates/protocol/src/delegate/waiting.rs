@@ -180,7 +180,7 @@ impl Delegate {
             Wait::Disk(_) => true,
             Wait::Bytes => self.held.len() >= most,
             Wait::Shard(shard) => self.windows.is_narrowest(*shard, cx) && self.queues.len_of(wait) >= most,
-            Wait::Key(key_class) => self.hot_keys.is_lost(key_class, cx),
+            Wait::Key(key_class) => self.hot_keys.is_lost(key_class, job, cx),
         }
     }
 
@@ -221,7 +221,10 @@ impl Delegate {
         let is_calm = at_keys().count() <= MAX_URGENT_KEYS && !at_keys().any(|(_, it)| it.is_overloaded(cx));
         by_wait.retain(|wait, queue| {
             let (has_failed, promotes) = match wait {
-                Wait::Key(id) => (self.hot_keys.is_lost(id, cx), is_calm && id.1 != Class::AllScripts),
+                Wait::Key(id) => (
+                    queue.jobs.front().is_some_and(|oldest| self.hot_keys.is_lost(id, oldest, cx)),
+                    is_calm && id.1 != Class::AllScripts,
+                ),
                 Wait::Shard(shard) => (directory.suspected_us(*shard, cx).is_some(), false),
                 _ => (false, false),
             };

@@ -173,3 +173,49 @@ fn so_does_one_that_is_elected_again_after_a_followers_start() -> TestResult {
         |it| node("s0c").map(|follower| it.world.start(follower)),
     )
 }
+
+/// Three clients write and read the same keys on all shards. Each shard's leader restarts every 750 ms, and the shards take turns.
+fn contenders_outlast_restarts(save_ms: u64) -> TestResult {
+    let mut cluster = TestCluster::new(Settings::new(SlotMap::even(SHARDS + 1), 3))?;
+    let (mut clients, mut stopping, mut refusals) = ([(None, false); 3], node("s0a")?, 0);
+    for ms in 0..15_000 {
+        if ms % save_ms == 0 {
+            cluster
+                .world
+                .nodes()
+                .for_each(|it| cluster.world.stall(it, Device::Log, (save_ms - 1) * DELAY_US));
+        }
+        match ms % 250 {
+            0 => {
+                stopping = cluster.world.leader((ms / 250) as u16 % SHARDS).ok_or("no leader")?;
+                cluster.world.leave(stopping);
+            }
+            120 => cluster.world.crash(stopping, 0),
+            240 => cluster.world.start(stopping),
+            _ => {}
+        }
+        for ((ticket, writes), delegate) in clients.iter_mut().zip(["s3a", "s3b", "s3c"]) {
+            let reply = ticket.and_then(|ticket| cluster.world.reply(ticket));
+            if ticket.is_none() || reply.is_some() {
+                (refusals, *writes) = (refusals + u32::from(reply.is_some_and(Result::is_err)), !*writes);
+                let steps = if *writes { "set x0 a, set x1 a, set x2 a" } else { "get x0, get x1, get x2" };
+                *ticket = Some(cluster.ask(delegate, steps)?);
+            }
+        }
+        cluster.run(DELAY_US)?;
+        cluster.lines.clear();
+    }
+    ensure(refusals == 0, ("refusals", refusals))
+}
+
+#[test]
+fn contending_clients_outlast_quick_restarts() -> TestResult {
+    contenders_outlast_restarts(10)
+}
+
+/// See `journal/bugs/elections-in-a-row-refuse-contenders.md`.
+#[test]
+#[should_panic(expected = "refusals")]
+fn contending_clients_outlast_quick_restarts_on_slow_disks() {
+    contenders_outlast_restarts(80).unwrap();
+}

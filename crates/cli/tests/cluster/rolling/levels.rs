@@ -18,6 +18,7 @@ fn post(cluster: &Cluster, id: &str, path: &str) -> String {
 }
 
 #[test]
+#[ignore = "any refusal fails it, so `.ci/run` gives it the machine to itself"]
 fn an_upgrade_rolls_forward_back_and_forward_under_load_and_nobody_is_refused() {
     let (cluster, old) = of_previous_release(Spec::default(), 3);
     refuses_nobody(&cluster, || roll_back_and_forth(&cluster, &old, || {}));

@@ -58,8 +58,8 @@ impl WatchedLoad {
     }
 }
 
-/// Runs `work` under a load that is light enough for any machine, so that no refusal has an excuse. Its clients go from node to node,
-/// and write and read the same keys on all shards.
+/// Runs `work` under a light load, and excuses no refusal. Its clients go from node to node, and write and read the same keys on all
+/// shards. On a machine that other tests swamp they miss their deadlines.
 pub fn refuses_nobody(cluster: &Cluster, work: impl FnOnce() + Send) {
     let (config, is_over) = (cluster.local.config(), AtomicBool::new(false));
     let keys = Vec::from_iter(config.shard_ids().map(|shard| cluster.key(shard, "light")));

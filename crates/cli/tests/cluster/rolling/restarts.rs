@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use skein_cluster::Turn;
 
-use super::refusals::WatchedLoad;
+use super::refusals::{WatchedLoad, refuses_nobody};
 use super::*;
 
 fn safe_to_stop(cluster: &Cluster, id: &str) -> bool {
@@ -51,15 +51,31 @@ fn a_shard_that_is_leaving_is_left_alone() {
     succeeds(&mut cluster.tool("remove-shard 0"));
 }
 
+#[cfg(target_os = "linux")]
+fn on_one_core() -> Cluster {
+    Cluster::start_after(Spec::default(), 3, |local, scratch| {
+        let first_core = "$(sed -n 's/^Cpus_allowed_list:.\\([0-9]*\\).*/\\1/p' /proc/self/status)";
+        local.with_program(script(&format!("exec taskset -c {first_core} {SKEIN:?} \"$@\""), scratch))
+    })
+}
+
+#[cfg(target_os = "linux")]
+fn restart_by_address(cluster: &Cluster) -> String {
+    succeeds(Command::new(SKEIN).args(["restart", "--connect", &cluster.node("s0a").client.to_string()]))
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[ignore = "any refusal fails it, so `.ci/run` gives it the machine to itself"]
+fn nodes_that_share_few_cores_restart_and_nobody_is_refused() {
+    let cluster = on_one_core();
+    refuses_nobody(&cluster, || drop(restart_by_address(&cluster)));
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn nodes_that_share_few_cores_restart_one_at_a_time() {
-    let cluster = Cluster::start_after(Spec::default(), 3, |local, scratch| {
-        let first_core = "$(sed -n 's/^Cpus_allowed_list:.\\([0-9]*\\).*/\\1/p' /proc/self/status)";
-        local.with_program(script(&format!("exec taskset -c {first_core} {SKEIN:?} \"$@\""), scratch))
-    });
-    let address = cluster.node("s0a").client.to_string();
-    let said = succeeds(Command::new(SKEIN).args(["restart", "--connect", &address]));
+    let said = restart_by_address(&on_one_core());
     let mut shards =
         Vec::from_iter(said.lines().filter(|line| line.contains("is back")).map(|line| &line[..2]));
     shards.dedup();
