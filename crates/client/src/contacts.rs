@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
+use crate::Connection;
+use crate::dialer::Dialer;
 use crate::listing::Listing;
-use crate::search::{ASK_TIMEOUT, ask};
+use crate::search::ASK_TIMEOUT;
 use crate::stagger::first_success;
-use crate::{Connection, Credentials};
 
 /// Replacing all servers of a shard takes far longer.
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -35,35 +36,45 @@ impl Contacts {
 
     /// Follows the servers of one shard, by asking one of them. The others can be found from there once they are needed. It takes in all
     /// servers whenever slots have moved, since that shard may be about to leave.
-    pub async fn keep_in_touch(self: Arc<Self>, first: Connection, credentials: Option<Credentials>) {
+    ///
+    /// A cluster that has just those servers is the client's, whatever its id. So a client follows one that is rebuilt in place.
+    pub async fn keep_in_touch(
+        self: Arc<Self>,
+        first: Connection,
+        mut followed: Option<Arc<[String]>>,
+        dialer: Dialer,
+    ) {
         let (mut kept, mut owners) = (Some(first), None);
         loop {
             sleep(ASK_EVERY).await;
             let mut answer = None;
             if let Some(connection) = kept.take() {
                 let address = connection.address().to_owned();
-                answer = timeout(ASK_TIMEOUT, ask(&address, None, Some(connection))).await.ok().flatten();
+                answer = timeout(ASK_TIMEOUT, dialer.ask(&address, Some(connection))).await.ok().flatten();
             }
             if answer.is_none() {
                 let ask = |address: String| {
-                    let credentials = credentials.clone();
-                    async move { ask(&address, credentials.as_ref(), None).await.ok_or(()) }
+                    let (dialer, followed) = (dialer.clone(), followed.clone());
+                    async move {
+                        let answer = dialer.ask_any(&address, None).await;
+                        answer.filter(|(_, node)| dialer.knows(node) || node.replicas == followed).ok_or(())
+                    }
                 };
                 answer = first_success(self.all().into_iter().map(ask).collect(), ASK_TIMEOUT, |()| false)
                     .await
                     .ok();
             }
-            if let Some((connection, status)) = answer {
-                status.replicas.iter().for_each(|replicas| self.note(replicas.iter()));
-                if status.owners != owners
-                    && let Ok(Ok((listing, _))) =
-                        timeout(ASK_TIMEOUT, Listing::ask(connection.address(), credentials.as_ref())).await
-                {
-                    self.note(listing.servers());
-                    owners = status.owners;
-                }
-                kept = Some(connection);
+            let Some((mut connection, status)) = answer else { continue };
+            dialer.adopt(&status);
+            followed = status.replicas.inspect(|replicas| self.note(replicas.iter()));
+            if status.owners != owners {
+                let Ok(Ok(listing)) = timeout(ASK_TIMEOUT, Listing::ask(&mut connection)).await else {
+                    continue;
+                };
+                self.note(listing.servers());
+                owners = status.owners;
             }
+            kept = Some(connection);
         }
     }
 }

@@ -48,6 +48,7 @@
 //! off and retries as long as the *budgets* of the request's shards allow.
 //!
 //! A client follows servers that are replaced, even while it is idle: its [`ClusterMap`] keeps one connection, and asks there once a second.
+//! It shuns a node of another cluster, unless that has been rebuilt on the same addresses. Nodes of release 0.2 name no cluster.
 //! If every server that it has heard of goes at once, as a cluster's only one does, requests are refused until its seed leads to a new one.
 //!
 //! A route that reads also connects to the shard's followers. They are *witnesses* that the leader still leads, which spares that a round trip.
@@ -58,6 +59,7 @@ mod client;
 mod command;
 mod connection;
 mod contacts;
+mod dialer;
 mod encode;
 mod error;
 #[cfg(any(test, feature = "fake-cluster"))]

@@ -17,8 +17,9 @@ use tokio::io::AsyncWrite;
 use tokio_util::io::{poll_read_buf, poll_write_buf};
 
 use crate::Reply;
+use crate::dialer::NodeStatus;
 use crate::encode::put_command;
-use crate::search::{Found, NodeStatus};
+use crate::search::Found;
 
 const READ_BYTES: usize = 32 << 10;
 /// Requests wait in the route, where they can still be refused, once this much is unwritten.

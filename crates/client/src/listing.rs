@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use skein_data::{SLOTS, ShardId};
 
-use crate::{Command, Connection, Credentials, Error, Reply};
+use crate::{Command, Connection, Error, Reply};
 
 /// A reply to `CLUSTER SHARDS`.
 pub(crate) struct Listing {
@@ -14,10 +14,9 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
-    pub async fn ask(node: &str, credentials: Option<&Credentials>) -> Result<(Self, Connection), Error> {
-        let mut connection = Connection::open_as(node, credentials).await?;
+    pub async fn ask(connection: &mut Connection) -> Result<Self, Error> {
         let reply = connection.call(&[Command::new("CLUSTER").arg("SHARDS").arg("STANDALONE")]).await?;
-        Ok((Self::parse(&reply).ok_or(Error::Unexpected(reply))?, connection))
+        Self::parse(&reply).ok_or(Error::Unexpected(reply))
     }
 
     /// It must leave no slot out.

@@ -15,9 +15,10 @@ use tokio::task::JoinSet;
 
 use crate::by_shard::ByShard;
 use crate::contacts::Contacts;
+use crate::dialer::{Dialer, NodeStatus};
 use crate::listing::Listing;
 use crate::search::{Found, Goal, search};
-use crate::{Credentials, Error};
+use crate::{Connection, Credentials, Error};
 
 /// How long one seed gets to give the map before the next is tried.
 const SEED_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,7 +36,7 @@ pub struct ClusterMap {
     seed: Arc<str>,
     pub(crate) contacts: Arc<Contacts>,
     _keeping_in_touch: Arc<JoinSet<()>>,
-    credentials: Option<Credentials>,
+    pub(crate) dialer: Dialer,
 }
 
 #[derive(Debug, Default)]
@@ -62,28 +63,33 @@ impl ClusterMap {
         };
         let mut failure = unreached("an empty list of nodes", io::ErrorKind::InvalidInput);
         for seed in seeds {
-            match tokio::time::timeout(SEED_TIMEOUT, Listing::ask(seed.as_ref(), credentials)).await {
-                Ok(Ok((listing, connection))) => {
-                    let (owners, seed) =
-                        ((0..SLOTS).map(|_| AtomicU16::new(0)).collect(), seed.as_ref().into());
-                    let (contacts, mut task) = (Arc::<Contacts>::default(), JoinSet::new());
-                    task.spawn(contacts.clone().keep_in_touch(connection, credentials.cloned()));
-                    let map = Self {
-                        owners,
-                        shards: Arc::default(),
-                        seed,
-                        contacts,
-                        _keeping_in_touch: task.into(),
-                        credentials: credentials.cloned(),
-                    };
-                    map.take_in(&listing);
-                    return Ok(map);
-                }
+            match tokio::time::timeout(SEED_TIMEOUT, Self::fetch_from(seed.as_ref(), credentials)).await {
+                Ok(Ok(map)) => return Ok(map),
                 Ok(Err(error)) => failure = error,
                 Err(_) => failure = unreached(seed.as_ref(), io::ErrorKind::TimedOut),
             }
         }
         Err(failure)
+    }
+
+    async fn fetch_from(seed: &str, credentials: Option<&Credentials>) -> Result<Self, Error> {
+        let mut connection = Connection::open_as(seed, credentials).await?;
+        let (listing, status) =
+            (Listing::ask(&mut connection).await?, NodeStatus::ask(&mut connection).await?);
+        let (contacts, dialer, mut task) =
+            (Arc::<Contacts>::default(), Dialer::new(credentials.cloned()), JoinSet::new());
+        dialer.adopt(&status);
+        task.spawn(contacts.clone().keep_in_touch(connection, status.replicas, dialer.clone()));
+        let map = Self {
+            owners: (0..SLOTS).map(|_| AtomicU16::new(0)).collect(),
+            shards: Arc::default(),
+            seed: seed.into(),
+            contacts,
+            _keeping_in_touch: task.into(),
+            dialer,
+        };
+        map.take_in(&listing);
+        Ok(map)
     }
 
     /// How many shard numbers there are. Those of removed shards count, and have no slots.
@@ -103,7 +109,7 @@ impl ClusterMap {
 
     /// What it takes to log in to the nodes, if they are locked.
     pub fn credentials(&self) -> Option<&Credentials> {
-        self.credentials.as_ref()
+        self.dialer.credentials.as_ref()
     }
 
     /// The shard that has `slot`, which must be below 16,384.
@@ -127,8 +133,12 @@ impl ClusterMap {
     }
 
     async fn refresh(&self, node: &str) -> Option<Listing> {
-        let asked = tokio::time::timeout(SEED_TIMEOUT, Listing::ask(node, self.credentials())).await;
-        asked.ok()?.ok().map(|(listing, _)| listing).inspect(|listing| self.take_in(listing))
+        let asking = async {
+            let (mut connection, _) =
+                self.dialer.ask_any(node, None).await.filter(|(_, status)| self.dialer.knows(status))?;
+            Listing::ask(&mut connection).await.ok()
+        };
+        tokio::time::timeout(SEED_TIMEOUT, asking).await.ok()?.inspect(|listing| self.take_in(listing))
     }
 
     /// Asks other nodes, ever less often, whether `shard` has left or has other servers than those `tried`. It never returns, and sends
@@ -183,13 +193,13 @@ pub(crate) async fn search_elsewhere(
     tried: Arc<[String]>,
     is_linked: bool,
 ) -> Found {
-    let ((tip, mut tips), credentials) = (mpsc::channel(1), map.credentials().cloned());
+    let ((tip, mut tips), dialer) = (mpsc::channel(1), map.dialer.clone());
     let asking = map.ask_around(shard, tried.clone(), tip.clone());
     let searching = async {
         loop {
             let named = tips.recv().await.expect("it has a sender itself");
             if !is_linked && named.iter().any(|node| !tried.contains(node)) {
-                return search(named, credentials, Goal::First, (tip, tips)).await;
+                return search(named, dialer, Goal::First, (tip, tips)).await;
             }
         }
     };

@@ -21,11 +21,12 @@ use skein_multicast::Term;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
+use crate::dialer::Dialer;
 use crate::link::Link;
 use crate::map::search_elsewhere;
 use crate::search::{Found, Goal, search};
 use crate::witnesses::Witnesses;
-use crate::{ClusterMap, Credentials, Reply};
+use crate::{ClusterMap, Reply};
 
 /// The most requests that a route holds. Beyond it they are refused.
 const MAX_REQUESTS: usize = 1 << 15;
@@ -93,11 +94,11 @@ pub(crate) struct Route {
 
 impl Route {
     pub fn spawn(map: &ClusterMap, shard: ShardId) -> Self {
-        let (replicas, credentials) = (map.replicas(shard).clone(), map.credentials().cloned());
+        let (replicas, dialer) = (map.replicas(shard).clone(), map.dialer.clone());
         let (inbox, arrivals) = mpsc::channel(MAX_REQUESTS);
         let (announce, linked) = watch::channel(replicas[0].clone());
         tokio::spawn(
-            RouteTask { map: Some((map.clone(), shard)), ..RouteTask::new(replicas, credentials, announce) }
+            RouteTask { map: Some((map.clone(), shard)), ..RouteTask::new(replicas, dialer, announce) }
                 .run(arrivals),
         );
         Self { inbox, linked }
@@ -135,7 +136,7 @@ struct RouteTask {
     /// What it was last told.
     owners: String,
     replicas: Arc<[String]>,
-    credentials: Option<Credentials>,
+    dialer: Dialer,
     linked: watch::Sender<String>,
     link: Option<Link>,
     former: Option<FormerLink>,
@@ -159,12 +160,12 @@ struct RouteTask {
 }
 
 impl RouteTask {
-    fn new(replicas: Arc<[String]>, credentials: Option<Credentials>, linked: watch::Sender<String>) -> Self {
+    fn new(replicas: Arc<[String]>, dialer: Dialer, linked: watch::Sender<String>) -> Self {
         Self {
             map: None,
             owners: String::new(),
             replicas,
-            credentials,
+            dialer,
             linked,
             link: None,
             former: None,
@@ -247,7 +248,7 @@ impl RouteTask {
                 pending.copies_sent += 1;
                 let is_witnessed = pending.request.takes_witnesses && link.status.wants_witnesses && {
                     let followers = self.replicas.iter().filter(|&address| *address != link.address);
-                    self.witnesses.keep_up(followers, self.credentials.as_ref(), self.used_at);
+                    self.witnesses.keep_up(followers, &self.dialer, self.used_at);
                     pending.copies_sent == 1 && self.witnesses.take_on(pending.question, self.used_at)
                 };
                 link.queue(id, &pending.request.encoded, is_witnessed);
@@ -370,7 +371,7 @@ impl RouteTask {
             (None, None) => Goal::First,
         };
         self.search.get_or_insert_with(|| {
-            let at_home = search(self.replicas.clone(), self.credentials.clone(), goal, mpsc::channel(1));
+            let at_home = search(self.replicas.clone(), self.dialer.clone(), goal, mpsc::channel(1));
             let (tried, is_linked) = (self.replicas.clone(), self.link.is_some());
             let elsewhere =
                 self.map.clone().map(|(map, shard)| search_elsewhere(map, shard, tried, is_linked));
@@ -441,7 +442,7 @@ async fn if_some<F: Future>(future: Option<F>) -> F::Output {
 mod tests {
     use super::*;
     use crate::Connection;
-    use crate::search::NodeStatus;
+    use crate::dialer::NodeStatus;
 
     #[tokio::test]
     async fn a_leader_that_has_given_way_gets_a_moment_to_answer_what_it_has() {
@@ -453,7 +454,8 @@ mod tests {
             let status = NodeStatus::of(&Reply::String("skein_role:leader\nskein_ballot:1".into())).unwrap();
             Found { connection: Connection::open(&address).await.unwrap(), status }
         };
-        let mut task = RouteTask::new([address.clone()].into(), None, watch::channel(String::new()).0);
+        let mut task =
+            RouteTask::new([address.clone()].into(), Dialer::default(), watch::channel(String::new()).0);
         task.relink(leader().await);
         let [answered, _ignored] = [(); 2].map(|()| {
             let request = Request {
@@ -489,7 +491,8 @@ mod tests {
     async fn an_upload_that_is_too_slow_for_one_link_gets_more_time_on_the_next() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let mut task = RouteTask::new([address.clone()].into(), None, watch::channel(String::new()).0);
+        let mut task =
+            RouteTask::new([address.clone()].into(), Dialer::default(), watch::channel(String::new()).0);
         let request = Request {
             encoded: vec![0; 1_000_000].into(),
             slot: 0,

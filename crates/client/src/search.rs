@@ -11,7 +11,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::{Command, Connection, Credentials, Reply};
+use crate::Connection;
+use crate::dialer::{Dialer, NodeStatus};
 
 /// The leader named by the map is asked alone for this long, to spare the followers a connection.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -22,38 +23,6 @@ pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new leader is found half of this late, on average.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(3);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
-
-/// A node's role and ballot, from `INFO`.
-#[derive(Clone, Debug)]
-pub(crate) struct NodeStatus {
-    pub leads: bool,
-    recovering: bool,
-    pub wants_witnesses: bool,
-    pub ballot: u64,
-    /// The servers of its shard, some of which may have replaced those that the map names.
-    pub replicas: Option<Arc<[String]>>,
-    /// The owners of all slots, if any has moved.
-    pub owners: Option<String>,
-}
-
-impl NodeStatus {
-    /// Reads the reply to `INFO`.
-    pub fn of(info: &Reply) -> Option<Self> {
-        let Reply::String(info) = info else { return None };
-        let field = |name| str::from_utf8(info).ok()?.lines().find_map(|line| line.strip_prefix(name));
-        let role = field("skein_role:")?;
-        let ballot = field("skein_ballot:")?.parse().ok()?;
-        let replicas = field("skein_replicas:").map(|list| list.split(',').map(str::to_owned).collect());
-        Some(Self {
-            leads: role == "leader",
-            recovering: role == "recovering",
-            wants_witnesses: field("skein_wants_witnesses:") == Some("1"),
-            ballot,
-            replicas,
-            owners: field("skein_slots:").map(str::to_owned),
-        })
-    }
-}
 
 /// What a search is for.
 #[derive(Clone, Debug)]
@@ -90,13 +59,12 @@ type Tips = (mpsc::Sender<Arc<[String]>>, mpsc::Receiver<Arc<[String]>>);
 /// Asks until `goal` is met. Dropping the future ends the search and closes its connections.
 pub(crate) async fn search(
     replicas: Arc<[String]>,
-    credentials: Option<Credentials>,
+    dialer: Dialer,
     goal: Goal,
     (tip, mut tips): Tips,
 ) -> Found {
     if matches!(goal, Goal::First)
-        && let Ok(Some((connection, status))) =
-            timeout(HEAD_START, ask(&replicas[0], credentials.as_ref(), None)).await
+        && let Ok(Some((connection, status))) = timeout(HEAD_START, dialer.ask(&replicas[0], None)).await
         && status.leads
     {
         return Found { status, connection };
@@ -110,7 +78,7 @@ pub(crate) async fn search(
         for address in listed.iter() {
             if !asked.contains(address) {
                 asked.push(address.clone());
-                probes.spawn(probe(address.clone(), credentials.clone(), goal.clone(), tip.clone()));
+                probes.spawn(probe(address.clone(), dialer.clone(), goal.clone(), tip.clone()));
             }
         }
         // No result may ever arrive, if the shard has no other replica or the runtime is shutting down.
@@ -122,17 +90,11 @@ pub(crate) async fn search(
 }
 
 /// Polls one replica, and reports the replicas that it knows of to `tip`.
-async fn probe(
-    address: String,
-    credentials: Option<Credentials>,
-    goal: Goal,
-    tip: mpsc::Sender<Arc<[String]>>,
-) -> Found {
+async fn probe(address: String, dialer: Dialer, goal: Goal, tip: mpsc::Sender<Arc<[String]>>) -> Found {
     let began = Instant::now();
     let mut kept = None;
     loop {
-        if let Ok(Some((connection, status))) =
-            timeout(ASK_TIMEOUT, ask(&address, credentials.as_ref(), kept.take())).await
+        if let Ok(Some((connection, status))) = timeout(ASK_TIMEOUT, dialer.ask(&address, kept.take())).await
         {
             if goal.is_met_by(&status, began.elapsed()) {
                 return Found { status, connection };
@@ -144,17 +106,4 @@ async fn probe(
         // The pause is at most a sixteenth of the outage so far, so polling slows down during a long one.
         sleep((began.elapsed() / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
     }
-}
-
-pub(crate) async fn ask(
-    address: &str,
-    credentials: Option<&Credentials>,
-    kept: Option<Connection>,
-) -> Option<(Connection, NodeStatus)> {
-    let mut connection = match kept {
-        Some(connection) => connection,
-        None => Connection::open_as(address, credentials).await.ok()?,
-    };
-    let status = NodeStatus::of(&connection.call(&[Command::new("INFO").arg("skein")]).await.ok()?)?;
-    Some((connection, status))
 }

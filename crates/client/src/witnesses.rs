@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 
 use skein_multicast::{Tally, Term, Testimony};
 
+use crate::Reply;
+use crate::dialer::Dialer;
 use crate::link::Link;
-use crate::search::{Found, ask};
-use crate::{Credentials, Reply};
+use crate::search::Found;
 
 const QUESTION: &[u8] = b"*1\r\n$7\r\nWITNESS\r\n";
 
@@ -82,7 +83,7 @@ impl Witnesses {
     pub fn keep_up<'a>(
         &mut self,
         addresses: impl Iterator<Item = &'a String> + Clone,
-        credentials: Option<&Credentials>,
+        dialer: &Dialer,
         now: Instant,
     ) {
         if self.upkeep_at > Some(now) {
@@ -97,7 +98,7 @@ impl Witnesses {
             match self.followers.iter_mut().find(|it| it.address == *address) {
                 Some(it) if it.testimony.is_none() => it.ask(self.tally.ask(), now),
                 Some(_) => {}
-                None => self.followers.push(Follower::dial(address.clone(), credentials.cloned())),
+                None => self.followers.push(Follower::dial(address.clone(), dialer.clone())),
             }
         }
     }
@@ -180,11 +181,11 @@ impl Witnesses {
 }
 
 impl Follower {
-    fn dial(address: String, credentials: Option<Credentials>) -> Self {
+    fn dial(address: String, dialer: Dialer) -> Self {
         let to = address.clone();
         let line = Line::Dialling(Box::pin(async move {
             let (connection, status) =
-                tokio::time::timeout(DEAD_AFTER, ask(&to, credentials.as_ref(), None)).await.ok()??;
+                tokio::time::timeout(DEAD_AFTER, dialer.ask(&to, None)).await.ok()??;
             Some(Link::new(Found { connection, status }, Instant::now()))
         }));
         Self { address, line, unanswered: VecDeque::new(), testimony: None }

@@ -155,6 +155,7 @@ impl NodeInfo for SessionHost {
         let replicas = config.shards[usize::from(self.membership.me.shard)].nodes.iter();
         vec![
             ("skein_replicas", replicas.map(|node| node.client.to_string()).collect::<Vec<_>>().join(",")),
+            ("skein_cluster", config.cluster.to_string()),
             ("skein_level", self.level().to_string()),
             ("skein_lag_blocks", self.stats.follower_lag_blocks.load(Relaxed).to_string()),
             ("skein_wants_witnesses", u8::from(self.wants_witnesses(&config)).to_string()),
