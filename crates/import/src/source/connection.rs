@@ -16,6 +16,9 @@ use skein_client::{Command, Reply};
 use super::url::Address;
 use crate::replies::unexpected;
 
+/// How often a server is asked while the import waits for it.
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(100);
+
 trait Stream: Read + Write {}
 
 impl<S: Read + Write> Stream for S {}
@@ -122,6 +125,12 @@ impl Connection {
             Reply::Ok => Ok(String::new()),
             other => Err(unexpected(other)),
         }
+    }
+
+    /// For how long a background save has run, if one is under way.
+    pub fn age_of_save_s(&mut self) -> Result<Option<u64>> {
+        let info = self.text(Command::new("INFO").arg("persistence"))?;
+        Ok(info_field(&info, "rdb_current_bgsave_time_sec").and_then(|age| age.parse().ok()))
     }
 
     /// Asks for a snapshot as a replica would. Returns the RDB file, or else the server's reason for giving none.

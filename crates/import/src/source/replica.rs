@@ -1,17 +1,15 @@
 //! Makes sure that a source which is a replica has its master's data.
 
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use skein_client::Command;
 
-use super::connection::{Connector, info_field};
+use super::connection::{Connector, LOOK_EVERY, info_field};
 use super::url::Address;
 use crate::progress::Progress;
 use crate::replies::strings;
-
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// What a server says of its replication.
 struct Replication {

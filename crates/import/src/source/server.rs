@@ -112,7 +112,16 @@ impl Server {
 
 /// Returns false if the server gives none.
 fn read_snapshot(connector: &Connector, node: &Address, intake: &mut Intake) -> Result<bool> {
-    match connector.connect(node)?.into_snapshot()? {
+    let mut connection = connector.connect(node)?;
+    // A snapshot that is asked for during a save may be that save, which lacks the writes since it began.
+    if let Some(mut age_s) = connection.age_of_save_s()? {
+        intake.progress.note(&format!("{node} is saving a snapshot. Waiting for that to end."));
+        while let Some(now_s) = connection.age_of_save_s()?.filter(|&now_s| now_s >= age_s) {
+            age_s = now_s;
+            std::thread::sleep(super::connection::LOOK_EVERY);
+        }
+    }
+    match connection.into_snapshot()? {
         Ok(file) => skein_rdb::read_file(file, intake).context("cannot read its snapshot").map(|()| true),
         Err(reason) => {
             intake.progress.note(&format!("{node} gives no snapshot ({reason}). Reading it key by key."));

@@ -58,6 +58,23 @@ fn a_redis_is_copied_with_or_without_a_snapshot() {
 }
 
 #[test]
+fn a_save_that_began_before_the_last_write_is_not_taken_for_the_snapshot() {
+    let options = ["--repl-diskless-sync", "no", "--rdb-key-save-delay", "3000000"];
+    let Some(redis) = Redis::start_with(&options) else { return };
+    let (cluster, mut source) = (Cluster::start(1), redis.connect());
+    source.call("SET wallet 100").unwrap();
+    // As `redis-cli --rdb` asks.
+    let mut backup = TcpStream::connect(redis.address.to_string()).unwrap();
+    backup.write_all(b"REPLCONF capa eof rdb-only 1\r\n").unwrap();
+    backup.read_exact(&mut [0; b"+OK\r\n".len()]).unwrap();
+    backup.write_all(b"SYNC\r\n").unwrap();
+    eventually("its save", || format!("{:?}", source.call("INFO stats")).contains("sync_full:1"));
+    source.pipeline(&["CONFIG SET rdb-key-save-delay 0", "SET wallet 20"]).unwrap();
+    succeeds(&mut import(&cluster, url(&redis.address)));
+    assert_eq!(cluster.ask("s0a", &["GET wallet"]), text(20));
+}
+
+#[test]
 fn a_source_that_is_being_written_gives_one_moment_or_an_error() {
     let Some(redis) = filled_redis(&[], 1) else { return };
     let (cluster, has_ended) = (Cluster::start(1), AtomicBool::new(false));
