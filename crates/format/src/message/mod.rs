@@ -124,7 +124,7 @@ impl Message {
             }
             Self::Request(Request::QueryStatus(_) | Request::TooOld(_) | Request::Arriving(_)) => "status",
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
-            | Self::Notice(Notice::AskRelease(_)) => "forget",
+            | Self::Notice(Notice::AskRelease(_) | Notice::Released(_)) => "forget",
             Self::Routing(Routing::Missing(_) | Routing::Following(_))
             | Self::Health(Health::PassedOn(..)) => "complaint",
             Self::Request(Request::Await(_)) | Self::Notice(Notice::Ready(_)) => "wait",

@@ -30,6 +30,9 @@ pub enum Notice {
     Polled(Box<crate::Polled>),
     /// No majority has answered the leader for longer than a failover takes, so it cannot confirm reads.
     NoMajority,
+    /// The leader ignores this transaction's part, which a horizon covers. That horizon may never commit, and the leader may have been
+    /// deposed, so this says nothing of the outcome. It needs level 3.
+    Released(TxnId),
 }
 
 /// A leader's warning that a request waits, or would wait, too long for one of its keys.

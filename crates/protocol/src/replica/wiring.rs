@@ -160,6 +160,7 @@ impl Replica {
                 self.directory.hear(from);
                 self.delegate.on_contended(id, from.shard, contention, cx);
             }
+            Notice::Released(id) => self.delegate.on_released(id, cx),
             Notice::AskRelease(id) => {
                 let has_leader = self.group.known_leader().is_some() && !self.group.awaits_slow_disks();
                 self.delegate.on_ask_release(from, id, has_leader, cx)
@@ -238,12 +239,6 @@ impl Replica {
 
     fn on_request(&mut self, from: NodeId, request: Request) {
         let cx = &mut self.cx;
-        if let Request::TooOld(id) = request {
-            self.delegate.on_released(id, cx);
-            if self.scheduler.is_none() && id.delegate == cx.me {
-                return;
-            }
-        }
         // Clients that only wait leave a shard idle.
         if self.scheduler.is_none() || !matches!(request, Request::Await(_)) {
             self.group.on_leader_needed(cx);
