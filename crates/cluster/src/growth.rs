@@ -125,15 +125,16 @@ impl Growth {
             .shards
             .get(ids.clone())
             .is_some_and(|added| added.iter().zip(new).all(|(a, b)| a.origin == b.origin));
-        let config = update_folder(&self.dir, live)?;
+        // The folder lists no node that lacks its key.
+        if has_won && folder::is_locked(&self.dir, live) {
+            for node in live.shards[ids.clone()].iter().flat_map(|shard| &shard.nodes) {
+                issue_certificate(&Authority::at(&self.dir), live, &node.id)?;
+            }
+        }
+        update_folder(&self.dir, live)?;
         if !has_won {
             self.write_note("")?;
             return Err(Error::AddedByOther(first));
-        }
-        if folder::is_locked(&self.dir, &config) {
-            for node in config.shards[ids.clone()].iter().flat_map(|shard| &shard.nodes) {
-                issue_certificate(&Authority::at(&self.dir), &config, &node.id)?;
-            }
         }
         Ok(first..ids.end as ShardId)
     }

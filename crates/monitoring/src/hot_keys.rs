@@ -1,6 +1,6 @@
 //! Estimates which keys a node's clients request most.
 //!
-//! Frontends record the keys of a random sample of requests. They are counted only when an operator asks.
+//! Frontends record a random sample of the keys in requests. They are counted only when an operator asks.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -8,15 +8,12 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use skein_data::{Key, ShardId, SlotMap, Space, Transaction, slot_of, tag_of};
 
-/// One request in this many is sampled.
+/// One use of a key in this many is sampled.
 const ONE_IN: u32 = 32;
 
 /// Samples are dropped when they are this old, or this many.
 const WINDOW_US: u64 = 10_000_000;
 const MAX_SAMPLES: usize = 8_192;
-
-/// Only this many steps of a large transaction are sampled.
-const MAX_STEPS: usize = 16;
 
 const MAX_NAME_BYTES: usize = 200;
 
@@ -64,15 +61,14 @@ struct Sample {
     writes: bool,
 }
 
-/// Picks requests at random intervals. A fixed interval would be biased: a client may alternate reads and writes.
+/// Picks uses at random intervals. A fixed interval would be biased: a client may alternate reads and writes.
 #[derive(Default)]
 pub struct Sampler {
     skips: u32,
 }
 
 impl Sampler {
-    /// Whether to sample the next request.
-    pub fn picks(&mut self) -> bool {
+    fn picks(&mut self) -> bool {
         let picks = self.skips == 0;
         self.skips = if picks { fastrand::u32(..2 * ONE_IN - 1) } else { self.skips - 1 };
         picks
@@ -89,20 +85,19 @@ pub fn show(key: &Key) -> String {
 }
 
 impl Samples {
-    /// Records the keys of a sampled request.
-    pub fn note(&self, transaction: &Transaction, slots: &SlotMap, at_us: u64) {
-        let steps = &transaction.steps[..transaction.steps.len().min(MAX_STEPS)];
-        let mut samples = self.0.lock();
-        for (at, step) in steps.iter().enumerate() {
-            if steps[..at].iter().all(|earlier| earlier.key != step.key) {
-                let writes = steps[at..].iter().any(|later| later.key == step.key && later.op.writes());
-                let (name, shard) = (shortened(&step.key).into(), slots.shard_of(&step.key.name));
-                let slot = (step.key.space != Space::All).then(|| slot_of(&step.key.name));
-                samples.push_back(Sample { at_us, name, shard, slot, writes });
+    /// Records the steps that `sampler` picks. Each has the same chance, since one transaction may be a whole pipeline.
+    pub fn note(&self, sampler: &mut Sampler, transaction: &Transaction, slots: &SlotMap, at_us: u64) {
+        let uses = transaction.steps.chunk_by(|a, b| a.position == b.position && a.key == b.key);
+        for steps in uses.filter(|_| sampler.picks()) {
+            let (key, writes) = (&steps[0].key, steps.iter().any(|step| step.op.writes()));
+            let (name, shard) = (shortened(key).into(), slots.shard_of(&key.name));
+            let slot = (key.space != Space::All).then(|| slot_of(&key.name));
+            let mut samples = self.0.lock();
+            if samples.len() == MAX_SAMPLES {
+                samples.pop_front();
             }
+            samples.push_back(Sample { at_us, name, shard, slot, writes });
         }
-        let excess = samples.len().saturating_sub(MAX_SAMPLES);
-        samples.drain(..excess);
     }
 
     /// The recent samples, and the rate that each stands for.
@@ -161,10 +156,11 @@ mod tests {
     fn a_key_in_every_other_request_is_found_at_about_its_rate_and_then_forgotten() {
         fastrand::seed(1);
         let (samples, mut sampler) = (Samples::default(), Sampler::default());
-        for at_us in (0..1_000_000).step_by(10).filter(|_| sampler.picks()) {
+        for at_us in (0..1_000_000).step_by(10) {
             let name = if at_us % 20 == 0 { "hot".to_owned() } else { format!("cold:{at_us}") };
             let step = Step { position: 0, key: Key::data(name.as_bytes()), op: Op::Get };
             samples.note(
+                &mut sampler,
                 &Transaction { steps: vec![step.clone(), step], token: None },
                 &SlotMap::even(1),
                 at_us,
@@ -173,5 +169,19 @@ mod tests {
         let [hot] = &samples.hottest(1_000_000)[..] else { panic!("only one key is hot") };
         assert!(hot.key == "hot" && (45_000.0..55_000.0).contains(&hot.reads_per_s), "{hot:?}");
         assert_eq!(samples.hottest(1_000_000 + WINDOW_US), []);
+    }
+
+    #[test]
+    fn each_command_of_a_pipeline_counts() {
+        fastrand::seed(1);
+        let (samples, mut sampler) = (Samples::default(), Sampler::default());
+        let key = |position| Key::data(if position < 20 { "first" } else { "hot" });
+        let steps = (0..200).map(|position| Step { position, key: key(position), op: Op::Get }).collect();
+        let pipeline = Transaction { steps, token: None };
+        for at_us in (0..1_000_000).step_by(2_000) {
+            samples.note(&mut sampler, &pipeline, &SlotMap::even(1), at_us);
+        }
+        let hot = &samples.hottest(1_000_000)[0];
+        assert!(hot.key == "hot" && (81_000.0..99_000.0).contains(&hot.reads_per_s), "{hot:?}");
     }
 }

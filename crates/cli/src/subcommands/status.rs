@@ -27,8 +27,14 @@ pub fn run(args: QueryArgs) -> anyhow::Result<()> {
     let status = match args.target.find_promptly()? {
         Target::Local(cluster) => cluster.status()?,
         Target::Remote(cluster) => {
-            let mut status = cluster
-                .status(REMOTE_TIMEOUT.saturating_sub(started.elapsed()).max(ClusterStatus::TIMEOUT))?;
+            let mut live = cluster.clone();
+            let mut status =
+                live.follow(REMOTE_TIMEOUT.saturating_sub(started.elapsed()).max(ClusterStatus::TIMEOUT))?;
+            let replaced = cluster.config.nodes().filter_map(|(place, listed)| {
+                let (_, now) = live.config.nodes().find(|(at, it)| *at == place && it.id != listed.id)?;
+                Some(format!("{} has replaced {}, so this cluster.toml is out of date", now.id, listed.id))
+            });
+            status.warnings.extend(replaced);
             status.warnings.extend(cluster.revived_founders(&status)?);
             status
         }

@@ -39,6 +39,7 @@ mod majority;
 mod moves;
 mod operations;
 mod origins;
+mod outdated_folders;
 mod pipelines;
 #[cfg(target_os = "linux")]
 mod power_cuts;

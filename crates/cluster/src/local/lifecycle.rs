@@ -71,7 +71,10 @@ impl LocalCluster {
             {
                 return Err(wait);
             }
-            let serving = status.is_serving().then(|| *serving_since.get_or_insert_with(Instant::now));
+            // An interrupted `add-shard` may have left shards that only its repeat can start.
+            let mut own = status.shards.iter().filter(|it| usize::from(it.id) < self.config().shards.len());
+            let serving =
+                own.all(|shard| shard.is_serving()).then(|| *serving_since.get_or_insert_with(Instant::now));
             Ok(status.is_healthy() || serving.is_some_and(|since| since.elapsed() > STRAGGLER_TIMEOUT))
         };
         spawned.and_then(|()| self.poll(START_TIMEOUT, ready)).or_else(|error| {

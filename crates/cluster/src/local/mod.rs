@@ -57,8 +57,11 @@ impl LocalCluster {
         let path = dir.join(CONFIG_FILE);
         let fresh = if path.exists() { None } else { Some(spec.new_config()?) };
         let mut entries = fs::read_dir(dir).into_iter().flatten().flatten();
-        // An interrupted call may have formatted some folders. Formatting refuses one that holds anything else.
-        let is_ours = |name: &str| name == RUN || fresh.as_ref().is_some_and(|it| it.find(name).is_ok());
+        // An interrupted call may have formatted some folders, and then made keys. Formatting refuses a folder that holds anything else.
+        let has_formatted = |config: &Config| config.nodes().all(|(_, node)| dir.join(&node.id).exists());
+        let made_keys = fresh.as_ref().is_some_and(|it| it.locked && Self::is_in(dir) && has_formatted(it));
+        let is_ours =
+            |name: &str| made_keys || name == RUN || fresh.as_ref().is_some_and(|it| it.find(name).is_ok());
         if entries.any(|entry| !is_ours(&entry.file_name().to_string_lossy())) && !path.exists() {
             return Err(Error::NotEmpty(dir.to_owned()));
         }

@@ -67,9 +67,8 @@ impl Host for FrontendHost {
     }
 
     fn observe(&mut self, _: Ticket, attempt: &Attempt, now_us: u64) {
-        if self.sampler.picks() {
-            self.sessions.stats.key_samples.note(&attempt.transaction, self.sessions.slot_map(), now_us);
-        }
+        let (samples, slots) = (&self.sessions.stats.key_samples, self.sessions.slot_map());
+        samples.note(&mut self.sampler, &attempt.transaction, slots, now_us);
     }
 
     fn run_slow(&mut self, request: Ticket, script: Box<SlowScript>) {

@@ -80,6 +80,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             check_before_resuming(&status, place)?;
         }
         let _lock = lock_folder(&args.dir, place)?;
+        start_if_local(&args.dir, &node.id)?;
         return take_over(&args, place, &Turn::new(&cluster, place));
     }
     let (place, _) = config.find(&args.node)?;
@@ -276,12 +277,7 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
     let old = &cluster.config.node(place).id;
     let learner =
         cluster.config.learner(place).context("another command has promoted or cancelled the learner")?;
-    if LocalCluster::is_in(&args.dir) {
-        let local = LocalCluster::open(&args.dir)?;
-        if local.pid(&learner.id).is_none() {
-            local.fault(Fault::Restart, &learner.id)?;
-        }
-    }
+    start_if_local(&args.dir, &learner.id)?;
     if !args.now {
         say!(
             "{} at {} is a learner for {old}. Until it is promoted, --cancel undoes that.",
@@ -315,6 +311,16 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
     }
     promote_learner(&args.dir, &learner.id)?;
     take_over(args, place, &turn)
+}
+
+fn start_if_local(dir: &Path, id: &str) -> anyhow::Result<()> {
+    if LocalCluster::is_in(dir) {
+        let local = LocalCluster::open(dir)?;
+        if local.pid(id).is_none() {
+            local.fault(Fault::Restart, id)?;
+        }
+    }
+    Ok(())
 }
 
 /// Sees a successor that the folder has promoted into its place.
