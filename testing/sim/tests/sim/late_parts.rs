@@ -21,7 +21,7 @@ fn a_deposed_leader_that_ignores_a_part_undoes_nothing() -> TestResult {
     let mut cluster = TestCluster::new(Settings { timing, ..settings(2) })?;
     let (deposed, delegate) = (node("s0a")?, node("s1a")?);
     cluster.call("s1a", "add n0 1, add n1 1")?;
-    cluster.run(10 * DELAY_US)?;
+    cluster.run(100 * DELAY_US)?;
 
     separate(&mut cluster, &["s0a"], &["s0b", "s0c", "s1b", "s1c"])?;
     let arrival_us = cluster.world.now_us() + 6_000 * DELAY_US;
@@ -50,11 +50,6 @@ fn a_deposed_leader_that_ignores_a_part_undoes_nothing() -> TestResult {
         cluster.run(300 * DELAY_US)?;
         if let Some(leader) = cluster.world.leader(1).filter(|&leader| leader != delegate) {
             cluster.world.leave(leader);
-        }
-    }
-    for l in &cluster.lines {
-        if l.node == deposed {
-            eprintln!("{l:?}");
         }
     }
     assert_eq!(cluster.world.leader(1), Some(delegate));
