@@ -24,8 +24,8 @@ fn a_deposed_leader_that_ignores_a_part_undoes_nothing() -> TestResult {
     cluster.run(100 * DELAY_US)?;
 
     separate(&mut cluster, &["s0a"], &["s0b", "s0c", "s1b", "s1c"])?;
-    let arrival_us = cluster.world.now_us() + 6_000 * DELAY_US;
-    cluster.world.hold_bulk(delegate, deposed, 6_000 * DELAY_US);
+    let arrival_us = cluster.world.now_us() + 2_700 * DELAY_US;
+    cluster.world.hold_bulk(delegate, deposed, 2_700 * DELAY_US);
     cluster.world.cut(delegate, deposed, 2_000 * DELAY_US);
     cluster.call("s1a", &format!("add n0 1, add n1 1, set bulk0 {}", "x".repeat(10_000)))?;
 
