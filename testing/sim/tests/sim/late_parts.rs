@@ -57,8 +57,5 @@ fn a_deposed_leader_that_ignores_a_part_undoes_nothing() -> TestResult {
 
     cluster.world.heal();
     cluster.run(2_000 * DELAY_US)?;
-    let reads = [cluster.ask("s1a", "add n0 0")?, cluster.ask("s1a", "add n1 0")?];
-    cluster.run(1_000 * DELAY_US)?;
-    let counts = reads.map(|ticket| cluster.number(ticket));
-    ensure(counts == [Some(2); 2], counts)
+    cluster.call("s1a", "require n0 = 2, require n1 = 2").map(drop)
 }
