@@ -2,7 +2,7 @@
 
 use skein_protocol::{Settings, Timing};
 
-use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, node, settings};
 
 const FOR_GOOD_US: u64 = 60_000 * DELAY_US;
 
