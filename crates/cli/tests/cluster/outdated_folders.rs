@@ -28,7 +28,7 @@ fn a_cluster_starts_after_an_addition_that_did_not_get_to_its_keys() {
     assert!(!skein(cluster.local.dir(), "add-shard").output().unwrap().status.success());
     fs::remove_dir(obstacle).unwrap();
     cluster.local.stop().unwrap();
-    cluster.local.start().unwrap();
+    succeeds(&mut skein(cluster.local.dir(), "up --detach"));
     cluster.resize("add-shard");
     assert_eq!(cluster.wait_until(ClusterStatus::is_healthy).shards.len(), 2);
 }
