@@ -21,6 +21,7 @@ Folders that were given up and are put back all the same are a rollback of their
 ## Test
 
 `forced::no_shard_is_forced_while_the_disks_that_know_of_its_moves_may_come_back` and `forced::shards_that_have_all_lost_their_disks_are_forced_together`.
+Beside them, `an_old_disk_and_one_that_lags_do_not_pass_for_proof_that_no_slot_has_moved` and `nor_do_followers_whose_leader_is_silent` stage the failed attempts below.
 
 ## Cost
 
@@ -30,5 +31,8 @@ Lost shards can no longer be forced one after the other. The error says what to 
 
 The first fix took any majority of complete disks. A model testing recovery lost acknowledged writes with that in two ways. One of the two disks was an old copy. Or the absent leader alone had logged the flip, and its log won later.
 So the other shard must now answer with all its disks, or with a majority that has recovered and has a block of its latest ballot.
+
+That was too little as well. A model reviewing its tests paused the leader just after it had logged the flip, and cut off both followers, so that they kept its ballot. The forced shard acknowledged a write, and lost it when that leader woke, in two runs of two on real processes.
+The leader must now be in that majority. So a forced start also waits for an election beside a missing node.
 
 The shard could also have started and stayed closed until it heard the other. But only a note on its nodes would say so, and a node that is rebuilt meanwhile lacks that, and could lead.

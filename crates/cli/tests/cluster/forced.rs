@@ -1,10 +1,12 @@
 //! What a shard that is forced to start believes of the other shards, and of their slots.
 
+use std::path::Path;
+
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault};
 use skein_data::slot_of;
 
-use crate::harness::{Cluster, fails_saying, ok, skein, succeeds, text};
+use crate::harness::{Cluster, eventually, fails_saying, ok, printed, skein, succeeds, text};
 
 const FIRST: [&str; 3] = ["s0a", "s0b", "s0c"];
 const SECOND: [&str; 3] = ["s1a", "s1b", "s1c"];
@@ -34,6 +36,64 @@ fn no_shard_is_forced_while_the_disks_that_know_of_its_moves_may_come_back() {
     cluster.mount("s1c");
     succeeds(&mut cluster.force("bootstrap --lost-shard 0"));
     assert_eq!(cluster.ask("s0a", &["GET b"]), text("sold"));
+}
+
+/// Moves `b` to shard 1, and lets `hide` leave that move only with `s1a`, which does not answer. Then shard 0 loses its disks.
+/// Whether or not it can be forced before `reveal` ends that, no write may be lost.
+fn force_beside_a_hidden_move(cluster: &Cluster, hide: impl FnOnce(), reveal: impl FnOnce()) {
+    cluster.move_slots(&slot_of(b"b").to_string(), 1);
+    assert_eq!(cluster.ask("s1a", &["SET b sold"]), ok());
+    FIRST.iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    hide();
+    cluster.unmount(&FIRST);
+    cluster.wait_until(|status| {
+        status.nodes().filter_map(|node| node.status.as_ref()).filter(|it| it.has_started()).count() == 5
+    });
+    let mut force = skein(cluster.local.dir(), "bootstrap --lost-shard 0 --accept-data-loss");
+    let early = force.output().unwrap();
+    if !early.status.success() {
+        assert!(printed(&early).contains("shard 1 does not serve"), "{}", printed(&early));
+        reveal();
+        succeeds(&mut cluster.force("bootstrap --lost-shard 0"));
+    }
+    assert_eq!(cluster.ask("s0a", &["GET b"]), text("sold"), "a write is lost");
+}
+
+fn start_on_copy(cluster: &Cluster, id: &str, copy: &Path) {
+    skein_check::disk::copy(copy, &cluster.local.data_dir(id)).unwrap();
+    cluster.fault(Fault::Reboot, id);
+}
+
+#[test]
+fn an_old_disk_and_one_that_lags_do_not_pass_for_proof_that_no_slot_has_moved() {
+    let cluster = Cluster::start(2);
+    let copy = cluster.back_up("s1b");
+    cluster.fault(Fault::Kill, "s1c");
+    let hide = || {
+        SECOND.iter().for_each(|id| cluster.fault(Fault::Kill, id));
+        start_on_copy(&cluster, "s1b", &copy);
+        cluster.fault(Fault::Reboot, "s1c");
+    };
+    force_beside_a_hidden_move(&cluster, hide, || cluster.fault(Fault::Reboot, "s1a"));
+}
+
+/// It may have logged a flip that they lack, and commit that once it is back.
+#[test]
+fn nor_do_followers_whose_leader_is_silent() {
+    let cluster = Cluster::start(2);
+    cluster.write_to_every_replica(1);
+    cluster.unmount(&FIRST);
+    cluster.wait_until_started();
+    let status = cluster.wait_until(|status| status.leader(1).is_some());
+    let leader = &status.leader(1).unwrap().id;
+    SECOND.iter().filter(|&id| id != leader).for_each(|id| cluster.fault(Fault::Cut, id));
+    cluster.fault(Fault::Pause, leader);
+    let mut force = skein(cluster.local.dir(), "bootstrap --lost-shard 0 --accept-data-loss");
+    fails_saying(&mut force, "shard 1 does not serve");
+
+    SECOND.iter().filter(|&id| id != leader).for_each(|id| cluster.fault(Fault::Heal, id));
+    eventually("the forced start beside a new leader", || force.output().unwrap().status.success());
+    assert_eq!(cluster.ask("s0a", &["SET b sold"]), ok());
 }
 
 #[test]

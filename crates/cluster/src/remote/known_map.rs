@@ -52,16 +52,19 @@ impl RemoteCluster {
 /// Fails unless one of the answers has each block that the shard has committed, or yet may from before now.
 ///
 /// A mere majority of disks will not do. One may be an old copy, and a missing one may have the log that wins the next election.
+/// So may a silent leader, although its followers still have its ballot.
 fn check_majority(shard: &ShardStatus, answers: &[NodeStatus]) -> Result<(), Error> {
     let minority = shard.nodes.len() / 2;
     let complete = answers.iter().filter(|told| told.complete).count();
     let ballot = answers.iter().map(|told| told.ballot).max();
     let is_current = |told: &&NodeStatus| told.role != Role::Recovering && Some(told.log_ballot) == ballot;
+    let current = Vec::from_iter(answers.iter().filter(is_current));
+    let serves = current.len() > minority && current.iter().any(|told| told.role == Role::Leader);
     if answers.len() <= minority {
         Err(Error::MovesUnknown(shard.id))
     } else if complete <= minority {
         Err(Error::MovesOnLostDisks(shard.id))
-    } else if complete < shard.nodes.len() && answers.iter().filter(is_current).count() <= minority {
+    } else if complete < shard.nodes.len() && !serves {
         Err(Error::MovesUnsettled(shard.id))
     } else {
         Ok(())
