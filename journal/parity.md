@@ -26,6 +26,6 @@ The parity is odd, or that of a small table would be a plain copy, which a searc
 
 ## What it did to the tests
 
-Nearly all tests of repair flipped one bit, and would have passed without asking a peer. They now flip the matching bit of the parity too (`parity_counterpart`), and assert what they did. Random damage does so at least four times in five.
+Nearly all tests of repair flipped one bit, and would have passed without asking a peer. They now flip the matching bit of the parity too (`parity_counterpart`), and assert what they did. So does random damage, in the simulators and in `skein-lab check`. The simulators add damage that the parity mends.
 
 I first counted the parity in the store's size. With the 4 KiB tables of unit tests that doubled it, so it is left out like the footers. The reserve does count it.

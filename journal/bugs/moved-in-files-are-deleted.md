@@ -23,6 +23,7 @@ A segment without an intact label is still deleted. No node could open it.
 ## Test
 
 In `crates/storage/tests`: `a_file_that_is_not_listed_is_kept_unless_a_crash_may_have_left_it`, `from_level_3_on_a_table_is_deleted_only_if_the_node_has_made_it` and `single_files_are_not_written_over`.
+That one cannot guess a table's number, so the store's own tests have `a_new_table_passes_over_the_names_of_files_that_were_moved_in`.
 
 ## Cost
 

@@ -53,6 +53,15 @@ pub fn flip_bit(path: &Path, rng: &mut Rng) -> io::Result<usize> {
     flip_bit_at(path, offset, rng.u8(..8)).map(|()| offset)
 }
 
+/// The same, but in a table it spoils that byte's parity too, so that only a peer can repair it. Returns the offsets.
+pub fn flip_beyond_parity(path: &Path, rng: &mut Rng) -> io::Result<Vec<usize>> {
+    let bytes = fs::read(path)?;
+    let offset = flip_bit(path, rng)?;
+    let counterpart = skein_storage::parity_counterpart(&bytes, offset);
+    counterpart.into_iter().try_for_each(|at| flip_bit_at(path, at, rng.u8(..8)))?;
+    Ok([offset].into_iter().chain(counterpart).collect())
+}
+
 /// Flips a given bit of the byte at `offset`.
 pub fn flip_bit_at(path: &Path, offset: usize, bit: u8) -> io::Result<()> {
     let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);

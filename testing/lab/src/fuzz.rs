@@ -40,6 +40,9 @@ pub struct Args {
     /// Judge neither waits nor elections, which depend on the machine's speed
     #[arg(long, conflicts_with = "longest_wait")]
     untimed: bool,
+    /// Judge them only in rounds in which the machine gave the nodes free cores and a quick disk
+    #[arg(long, conflicts_with = "untimed")]
+    if_calm: bool,
     /// The first node's client port [default: a free one]
     #[arg(long, value_name = "PORT")]
     port: Option<u16>,
@@ -86,6 +89,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }),
         memory_limit_bytes: args.memory_limit.as_u64(),
         longest_wait: (!args.untimed).then_some(args.longest_wait),
+        excuses_busy_machine: args.if_calm,
     };
     let started = Instant::now();
     let total = fuzz.run(&cluster, |seed, round| {
@@ -98,6 +102,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     say!("\n{} attacks in {} s: {total}", total.attacks.len(), started.elapsed().as_secs());
     total.replies.iter().for_each(|(kind, count)| say!("{count:>12} {kind}"));
+    say!("Waits and elections were judged in {} rounds.", total.timed_rounds);
     if !total.violations.is_empty() {
         // The data is gigabytes, and the seeds make it again.
         cluster

@@ -86,6 +86,7 @@ fn scripts_that_race_for_a_stock_on_two_shards_sell_exactly_that() {
         }
     };
     let write = [format!("MSET {} a {} a", cluster.key(0, "cold"), cluster.key(1, "cold"))];
+    let meter = skein_check::HindranceMeter::start(&cluster.local).unwrap();
     let mut slowest = Duration::ZERO;
     let (replies, refusals): (Vec<Reply>, Vec<_>) = thread::scope(|scope| {
         let racers: Vec<_> = (0..36).map(|racer| scope.spawn(move || race(racer))).collect();
@@ -96,6 +97,8 @@ fn scripts_that_race_for_a_stock_on_two_shards_sell_exactly_that() {
         }
         racers.into_iter().map(|racer| racer.join().unwrap()).unzip()
     });
+    let hindrance = meter.take().unwrap();
+    assert!(refusals.iter().all(Vec::is_empty) || !hindrance.is_slight(), "{refusals:?}, while {hindrance}");
     // A line moves at the pace of its machine. So a slow one excuses a racer that has waited out its deadline, and a stalled one any refusal.
     let is_excused = |waited: &Duration| slowest.as_millis() > if waited.as_millis() > 250 { 10 } else { 50 };
     assert!(refusals.iter().flatten().all(is_excused), "{refusals:?}, while a bystander took {slowest:?}");

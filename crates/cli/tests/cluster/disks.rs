@@ -102,14 +102,16 @@ fn a_wiped_replica_is_rebuilt_from_a_snapshot_under_load() {
     cluster.audit(load);
 }
 
+type Flip<T> = fn(&std::path::Path, &mut fastrand::Rng) -> std::io::Result<T>;
+
 /// Flips bits all over the larger files of one part of a node's data.
-fn damage(cluster: &Cluster, id: &str, part: &str) {
+fn damage<T>(cluster: &Cluster, id: &str, part: &str, flip: Flip<T>) {
     let mut rng = fastrand::Rng::with_seed(1);
     // A node that runs may remove a file at any moment.
     eventually("files to damage", || {
         let files = disk::files(&cluster.local.data_dir(id).join(part)).unwrap_or_default();
         let large = files.iter().filter(|file| fs::metadata(file).is_ok_and(|file| file.len() > 100_000));
-        large.filter(|file| (0..50).all(|_| disk::flip_bit(file, &mut rng).is_ok())).count() > 0
+        large.filter(|file| (0..50).all(|_| flip(file, &mut rng).is_ok())).count() > 0
     });
 }
 
@@ -119,7 +121,7 @@ fn a_damaged_log_is_rebuilt_from_peers() {
     let load = cluster.load();
     let [victim, ..] = cluster.replicas(0);
     cluster.fault(Fault::Kill, &victim);
-    damage(&cluster, &victim, "log");
+    damage(&cluster, &victim, "log", disk::flip_bit);
     cluster.fault(Fault::Reboot, &victim);
     cluster.make_leader(&victim);
     // `skein-lab check` reads the logs for just these words.
@@ -130,11 +132,20 @@ fn a_damaged_log_is_rebuilt_from_peers() {
 
 #[test]
 fn a_table_damaged_under_a_running_leader_is_never_served() {
+    damage_tables_under_a_leader(disk::flip_beyond_parity);
+}
+
+#[test]
+fn nor_is_one_whose_parity_is_sound() {
+    damage_tables_under_a_leader(disk::flip_bit);
+}
+
+fn damage_tables_under_a_leader<T>(flip: Flip<T>) {
     let cluster = Cluster::start(1);
     fill_archive(&cluster);
     let [victim, other, _] = cluster.replicas(0);
     // Nothing tells the node of this until it reads there.
-    damage(&cluster, &victim, "store");
+    damage(&cluster, &victim, "store", flip);
     eventually("the node to come upon the damage", || {
         cluster.make_leader(&victim);
         check_archive(&cluster, &other);

@@ -283,9 +283,13 @@ impl Replica {
     fn rot_a_file(&mut self) {
         let part = if self.rng.u8(..12) == 0 { "data/log" } else { "data/store" };
         let paths = self.disk.files_in(&self.disk.root().join(part));
-        let needs_peer = self.rng.u8(..5) > 0;
-        let also = |file: &[u8], at| crate::store::parity_counterpart(file, at).filter(|_| needs_peer);
-        self.rng.choice(paths).and_then(|path| self.disk.rot(&path, also));
+        self.rng.choice(&paths).and_then(|path| self.disk.rot(path, crate::store::parity_counterpart));
+        // Damage that the parity mends comes on top.
+        if self.rng.u8(..5) == 0 {
+            let tables =
+                Vec::from_iter(paths.iter().filter(|path| path.extension().is_some_and(|it| it == "table")));
+            self.rng.choice(tables).and_then(|path| self.disk.rot(path, |_, _| None));
+        }
     }
 
     /// Reads everything, with as much repair as the lookups need.

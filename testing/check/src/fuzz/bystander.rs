@@ -1,10 +1,5 @@
 //! Clients that have nothing to do with the attacks, and how long they wait.
-//!
-//! A busy machine makes them wait too. So two controls that involve no node run beside them: how late a sleeping thread
-//! wakes, and how long a small write takes to sync on the nodes' disk.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, sleep};
@@ -32,10 +27,6 @@ pub struct Waits {
     pub slowest: String,
     /// The longest while `FLUSHALL` was being repeated. That writes their keys too, so they are no bystanders to it.
     pub longest_behind_flushes: Duration,
-    /// The most that the machine overslept.
-    pub longest_wake: Duration,
-    /// The longest that the disk took for a sync of its own.
-    pub longest_sync: Duration,
 }
 
 impl Waits {
@@ -46,17 +37,13 @@ impl Waits {
             (self.longest, self.slowest) = (other.longest, other.slowest.clone());
         }
         self.longest_behind_flushes = self.longest_behind_flushes.max(other.longest_behind_flushes);
-        self.longest_wake = self.longest_wake.max(other.longest_wake);
-        self.longest_sync = self.longest_sync.max(other.longest_sync);
     }
 }
 
 impl fmt::Display for Waits {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { requests, refusals, slowest, .. } = self;
-        let [longest, flushes, wake, sync] =
-            [self.longest, self.longest_behind_flushes, self.longest_wake, self.longest_sync]
-                .map(|d| d.as_millis());
+        let [longest, flushes] = [self.longest, self.longest_behind_flushes].map(|d| d.as_millis());
         write!(
             f,
             "bystanders had {requests} answers and {refusals} refusals, and waited up to {longest} ms ({slowest})"
@@ -64,7 +51,7 @@ impl fmt::Display for Waits {
         if flushes > 0 {
             write!(f, " or {flushes} ms behind flushes")?;
         }
-        write!(f, "; the machine took up to {wake} ms to wake a thread and {sync} ms to sync")
+        Ok(())
     }
 }
 
@@ -103,22 +90,6 @@ impl Bystanders {
             bystanders.laps.push(laps.clone());
             bystanders.repeat(move |shared| bystander.lap(shared).map(|()| _ = laps.fetch_add(1, SeqCst)));
         }
-        bystanders.repeat(|shared| {
-            let started = Instant::now();
-            sleep(PAUSE);
-            let longest_wake = started.elapsed().saturating_sub(PAUSE);
-            shared.record().0.add(&Waits { longest_wake, ..Waits::default() });
-            Ok(())
-        });
-        let file = File::create(cluster.dir().join("sync-control"))?;
-        bystanders.repeat(move |shared| {
-            sleep(PAUSE);
-            let started = Instant::now();
-            file.write_all_at(&[1; 4096], 0).and_then(|()| file.sync_data())?;
-            let longest_sync = started.elapsed();
-            shared.record().0.add(&Waits { longest_sync, ..Waits::default() });
-            Ok(())
-        });
         Ok(bystanders)
     }
 

@@ -30,7 +30,7 @@ pub use self::bystander::Waits;
 use self::race::Race;
 pub use self::report::FuzzReport;
 use self::timeouts::PATIENCE;
-use crate::{Error, Violation, joined};
+use crate::{Error, HindranceMeter, Violation, joined};
 
 /// All keys are removed once in this many rounds, which bounds the disk that a run takes.
 const ROUNDS_PER_FLUSH: u64 = 8;
@@ -57,8 +57,10 @@ pub struct Fuzz {
     pub only: Option<AttackKind>,
     /// The most that a node may ever have resident.
     pub memory_limit_bytes: u64,
-    /// The longest that a bystander may wait. `None` checkers nothing that depends on the machine's speed.
+    /// The longest that a bystander may wait. `None` checks nothing that depends on the machine's speed.
     pub longest_wait: Option<Duration>,
+    /// Whether waits and elections are excused in a round in which the machine has [held up](crate::Hindrance) the nodes.
+    pub excuses_busy_machine: bool,
 }
 
 impl Fuzz {
@@ -70,6 +72,9 @@ impl Fuzz {
     ) -> Result<FuzzReport, Error> {
         let mut elections = count_elections(&cluster.wait_until(PATIENCE, ClusterStatus::is_healthy)?);
         let (bystanders, mut total) = (Bystanders::start(cluster)?, FuzzReport::default());
+        let meter = HindranceMeter::start(cluster)?;
+        // What a busy machine has done to the nodes may last into the next round.
+        let mut was_calm = true;
         for seed in (0..).map(|round| self.seed.wrapping_add(round)) {
             let mut report = self.round(cluster, seed, &bystanders);
             let mut is_alive = self.inspect_nodes(cluster, &mut report);
@@ -80,7 +85,11 @@ impl Fuzz {
                 let is_complete = |status: &ClusterStatus| status.nodes().all(|node| node.status.is_some());
                 let now = count_elections(&cluster.wait_until(PATIENCE, is_complete)?);
                 report.elections = now - std::mem::replace(&mut elections, now);
-                self.check_timing(&mut report);
+                report.hindrance = meter.take()?;
+                let is_calm = report.hindrance.is_slight();
+                if (std::mem::replace(&mut was_calm, is_calm) && is_calm) || !self.excuses_busy_machine {
+                    self.check_timing(&mut report);
+                }
             }
             let goes_on = go_on(seed, &report) && is_alive;
             total.add(report);
@@ -146,6 +155,7 @@ impl Fuzz {
 
     fn check_timing(&self, report: &mut FuzzReport) {
         let Some(longest_wait) = self.longest_wait else { return };
+        report.timed_rounds = 1;
         let during = report.attacks.join("; ");
         if report.elections > 0 {
             report.violations.push(Violation::new("election", format!("during {during}")));

@@ -1,7 +1,7 @@
 //! What the fuzzer did and found.
 
 use super::bystander::Waits;
-use crate::Violation;
+use crate::{Hindrance, Violation};
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -21,6 +21,10 @@ pub struct FuzzReport {
     pub replies: BTreeMap<String, u64>,
     /// How the bystanders fared.
     pub waits: Waits,
+    /// How much the machine was in the way.
+    pub hindrance: Hindrance,
+    /// The rounds whose waits and elections were judged.
+    pub timed_rounds: u64,
     /// The elections won.
     pub elections: u64,
     /// The most that any node has had resident since it started.
@@ -44,6 +48,8 @@ impl FuzzReport {
         self.received_bytes += other.received_bytes;
         other.replies.into_iter().for_each(|(kind, count)| *self.replies.entry(kind).or_default() += count);
         self.waits.add(&other.waits);
+        self.hindrance.add(other.hindrance);
+        self.timed_rounds += other.timed_rounds;
         self.elections += other.elections;
         self.peak_memory_bytes = self.peak_memory_bytes.max(other.peak_memory_bytes);
         self.peak_disk_bytes = self.peak_disk_bytes.max(other.peak_disk_bytes);
@@ -57,7 +63,11 @@ impl fmt::Display for FuzzReport {
             [self.sent_bytes, self.received_bytes, self.peak_memory_bytes, self.peak_disk_bytes]
                 .map(|n| n >> 20);
         let (replies, elections) = (self.replies.values().sum::<u64>(), self.elections);
-        write!(f, "{sent} MiB sent, {received} MiB in {replies} replies; {}; ", self.waits)?;
+        write!(
+            f,
+            "{sent} MiB sent, {received} MiB in {replies} replies; {}; {}; ",
+            self.waits, self.hindrance
+        )?;
         write!(f, "{elections} elections; at most {memory} MiB in a node, {disk} MiB on disk")
     }
 }

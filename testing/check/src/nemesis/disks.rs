@@ -28,7 +28,7 @@ impl Nemesis<'_> {
             FaultKind::Corrupt => {
                 let Some(file) = self.rng.choice(disk::files(&data)?) else { return Ok(String::new()) };
                 *bad_disk = Some(BadDisk::Damaged(place));
-                let offset = disk::flip_bit(&file, &mut self.rng)?;
+                let offset = disk::flip_beyond_parity(&file, &mut self.rng)?[0];
                 return Ok(format!(
                     ", byte {offset} of {}",
                     file.strip_prefix(&data).unwrap_or(&file).display()

@@ -108,8 +108,8 @@ impl Scenarios<'_> {
                     FaultKind::Corrupt,
                     &format!("among several, {} files of its {part}", files.len()),
                 );
-                let flips = files.iter().map(|file| Flip::new(&data, file, &mut self.rng));
-                Cause::Damaged(flips.collect::<Result<_, _>>()?)
+                let flips = files.iter().map(|file| Flip::make(&data, file, &mut self.rng));
+                Cause::Damaged(flips.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
             }
         };
         let (logged_bytes, earlier_copy) =
@@ -169,13 +169,17 @@ fn newest_quarantined(data: &Path) -> Option<PathBuf> {
 impl Flip {
     const SECTOR_BYTES: usize = 512;
 
-    fn new(data: &Path, path: &Path, rng: &mut fastrand::Rng) -> std::io::Result<Self> {
+    fn make(data: &Path, path: &Path, rng: &mut fastrand::Rng) -> std::io::Result<Vec<Self>> {
         let before = fs::read(path)?;
-        let sector_at = disk::flip_bit(path, rng)? / Self::SECTOR_BYTES * Self::SECTOR_BYTES;
-        let sector =
-            |bytes: &[u8]| bytes[sector_at..bytes.len().min(sector_at + Self::SECTOR_BYTES)].to_vec();
-        let file = path.strip_prefix(data).map_err(std::io::Error::other)?.to_owned();
-        Ok(Self { file, sector_at, sound: sector(&before), damaged: sector(&fs::read(path)?) })
+        let offsets = disk::flip_beyond_parity(path, rng)?;
+        let (after, file) = (fs::read(path)?, path.strip_prefix(data).map_err(std::io::Error::other)?);
+        let flip = |offset: usize| {
+            let sector_at = offset / Self::SECTOR_BYTES * Self::SECTOR_BYTES;
+            let sector =
+                |bytes: &[u8]| bytes[sector_at..bytes.len().min(sector_at + Self::SECTOR_BYTES)].to_vec();
+            Self { file: file.to_owned(), sector_at, sound: sector(&before), damaged: sector(&after) }
+        };
+        Ok(offsets.into_iter().map(flip).collect())
     }
 
     fn undo(&self, copy: &Path) -> std::io::Result<()> {

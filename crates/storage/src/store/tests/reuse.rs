@@ -116,3 +116,15 @@ fn the_tables_that_a_snapshots_receiver_holds_are_released_in_a_fixed_order() {
         assert!(released.len() > 1 && released.is_sorted());
     }
 }
+
+#[test]
+fn a_new_table_passes_over_the_names_of_files_that_were_moved_in() {
+    let mut rig = Rig::new(1 << 20);
+    // Other tests take numbers too.
+    let numbers = (table::fresh_number()..).take(2_000).map(|serial| Label::default().table_number(serial));
+    let paths =
+        Vec::from_iter(numbers.map(|number| crate::files::numbered(rig.folder.path(), number, "table")));
+    paths.iter().for_each(|path| fs::write(path, "rows").unwrap());
+    rig.fill(1);
+    paths.iter().for_each(|path| assert!(fs::read(path).unwrap() == b"rows", "{path:?} has changed"));
+}

@@ -167,9 +167,11 @@ impl World {
         let age = self.rng.pick(&[0, 2, last]).min(last);
         let path = &paths[last - self.rng.index(age + 1)];
         self.trace(node, Topic::Fault, || format!("{} is damaged", path.display()));
-        let needs_peer = self.rng.percent(85);
-        let also = |file: &[u8], at| parity_counterpart(file, at).filter(|_| needs_peer);
+        // Damage that the parity mends comes on top.
+        let mendable =
+            self.rng.percent(15).then(|| &paths[self.rng.index(paths.len())]).filter(|it| is_table(it));
         let volume = self.volume(node);
-        volume.is_damaged |= volume.files.rot(path, also).is_some();
+        volume.is_damaged |= volume.files.rot(path, parity_counterpart).is_some();
+        volume.is_damaged |= mendable.and_then(|path| volume.files.rot(path, |_, _| None)).is_some();
     }
 }
