@@ -124,6 +124,16 @@ impl World {
                 Invariant::Durability,
                 "{node:?} has a sound disk, yet {loss}"
             );
+        } else if let Event::Unanswerable(ticket) = event {
+            let has_rival = self.replica_on(node) != node || self.machine(node).has_duplicate;
+            let has_lost_shard = !self.process(node).replica.borrow().slot_map().roster().removed.is_empty();
+            // The others may have removed its own shard, and forgotten its requests.
+            let is_leaving = !self.latest_map().is_active(node.shard);
+            ensure!(
+                has_rival || has_lost_shard || is_leaving,
+                Invariant::Liveness,
+                "{node:?} hangs up on #{ticket}"
+            );
         } else if let Event::Diverged(index) = event {
             ensure!(
                 false,

@@ -308,6 +308,7 @@ fn the_unit_of_a_spare_leaves_what_the_unit_of_a_node_needs() {
         cluster.config = cluster.config_of(&seed, TIMEOUT).unwrap();
         cluster.config.node(S0C).id == id.trim() && is_healed(&cluster.status(TIMEOUT).unwrap())
     });
+    assert_eq!(cluster.config.nodes().filter(|(_, node)| node.generation > 0).count(), 1);
 }
 
 #[test]
