@@ -106,11 +106,16 @@ fn an_unlocked_node_tells_nothing_to_another_user_on_a_peers_port() {
     cluster.fault(Fault::Kill, "s0b");
     cluster.fault(Fault::Pause, "s0a");
     let listener = std::net::TcpListener::bind(cluster.node("s0c").peer.listen_on()).unwrap();
-    let is_given_away = std::os::unix::fs::fchown(&listener, Some(65534), None).is_ok();
+    let mut give_away = crate::harness::as_root("chown");
+    give_away
+        .args(["65534", "/proc/self/fd/0"])
+        .stdin(std::os::fd::OwnedFd::from(listener.try_clone().unwrap()));
+    if !give_away.output().is_ok_and(|output| output.status.success()) {
+        return crate::transactions::skip("other users", "root");
+    }
     cluster.fault(Fault::Resume, "s0a");
-    // Only root can do that.
     let (mut dialled, _) = listener.accept().unwrap();
-    assert!(!is_given_away || dialled.read(&mut [0]).unwrap_or(0) == 0);
+    assert_eq!(dialled.read(&mut [0]).unwrap_or(0), 0);
 }
 
 #[test]

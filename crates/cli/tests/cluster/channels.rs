@@ -1,7 +1,8 @@
 //! Pub/sub, on real processes.
 
-use skein_cluster::Fault;
 use skein_cluster::resp::Reply;
+use skein_cluster::{Fault, Spec};
+use skein_data::Level;
 
 use crate::harness::{Cluster, eventually, skein, succeeds, text};
 
@@ -70,5 +71,35 @@ fn each_node_counts_its_own_subscribers_and_all_get_the_message() {
     for (id, count) in [("s0a", 0), ("s0b", 1), ("s0c", 0)] {
         assert_eq!(cluster.ask(id, &[format!("PUBLISH b {id}")]), Reply::Integer(count));
         assert_eq!(subscriber.receive().unwrap(), Reply::Array(["message", "b", id].map(text).into()));
+    }
+}
+
+/// A crowd that waits in line is refused, but so may any crowd be on a busy machine. So this counts those that had to wait.
+#[test]
+fn a_crowd_of_scripts_that_count_subscribers_never_waits_in_line() {
+    let fixed = "return(redis.call([[PUBLISH]],[[news]],redis.call([[INCR]],KEYS[1])))";
+    let changing = "return(redis.call([[PUBLISH]],[[order:]]..redis.call([[INCR]],KEYS[1]),1))";
+    let many = String::from_iter((0..16).map(|channel| format!("+redis.call([[PUBLISH]],{channel},1)")));
+    for level in [Level::GROUPS, Level::NEWEST] {
+        let delay = Some(std::time::Duration::from_millis(5));
+        let cluster = Cluster::start_like(Spec { level: Some(level), delay, ..Spec::default() }, 1);
+        let mut crowd =
+            Vec::from_iter(cluster.ids().repeat(60).into_iter().map(|id| (id, cluster.connect(id))));
+        for (key, script) in [fixed, changing, &format!("{fixed}{many}")].into_iter().enumerate() {
+            let command = [format!("EVAL {script} 1 {key}")];
+            crowd.iter_mut().for_each(|(_, client)| client.send(&command).unwrap());
+            for (id, client) in &mut crowd {
+                let reply = Some(client.receive().unwrap()).filter(|reply| !reply.is_error("REFUSED"));
+                assert_eq!(reply.unwrap_or_else(|| cluster.ask(id, &command)), Reply::Integer(0));
+            }
+            assert_eq!(cluster.ask("s0a", &[format!("GET {key}")]), text(crowd.len()));
+            let count = |mark: &str| -> u64 {
+                let at =
+                    |id| cluster.metric(id, "skein_protocol_events_total", |labels| labels.contains(mark));
+                cluster.ids().into_iter().map(at).sum()
+            };
+            assert_eq!(count("AwaitedTurn"), 0, "{script} at {level:?}");
+            assert!(count("ScriptRanAtLeader") > 0, "they did not contend");
+        }
     }
 }

@@ -108,7 +108,14 @@ impl Lifetimes {
     }
 
     /// A shard's time never goes back, so a read must not see what was due by the log before it was asked.
-    pub fn on_answer(&self, ticket: Ticket, asked: &Transaction, answer: &Answer) -> CheckResult {
+    /// Only the copies of the key's `owners` count.
+    pub fn on_answer(
+        &self,
+        ticket: Ticket,
+        asked: &Transaction,
+        answer: &Answer,
+        owners: impl Fn(&Key) -> Vec<ShardId>,
+    ) -> CheckResult {
         let mut seen = Vec::new();
         match answer {
             // A token may repeat an old answer.
@@ -127,7 +134,7 @@ impl Lifetimes {
         }
         for (key, version) in seen {
             let is_after = |(&shard, &at_ms): (&ShardId, &u64)| {
-                at_ms > self.asked[ticket as usize].1[usize::from(shard)]
+                at_ms > self.asked[ticket as usize].1[usize::from(shard)] && owners(key).contains(&shard)
             };
             let is_alive =
                 self.deadlines_ms.get(&(key.clone(), *version)).is_none_or(|all| all.iter().any(is_after));

@@ -12,6 +12,7 @@ pub(crate) mod lifetimes;
 pub(crate) mod memory;
 pub(crate) mod offers;
 mod order;
+mod owners;
 mod procedures;
 pub(crate) mod replication;
 pub(crate) mod scratch;
@@ -32,6 +33,7 @@ use self::genuineness::Genuineness;
 use self::history::{CallRole, History};
 use self::lifetimes::Lifetimes;
 use self::order::Order;
+use self::owners::Owners;
 use self::replication::Replication;
 use self::tokens::Tokens;
 use self::verdicts::Verdicts;
@@ -131,6 +133,7 @@ pub(crate) struct Checkers {
     pub history: History,
     pub lifetimes: Lifetimes,
     pub order: Order,
+    owners: Owners,
     pub replication: Replication,
     pub tokens: Tokens,
     pub verdicts: Verdicts,
@@ -149,6 +152,7 @@ impl Checkers {
             history: History::default(),
             lifetimes: Lifetimes::new(&settings.slots),
             order: Order::new(settings),
+            owners: Owners::default(),
             replication: Replication::new(settings.slots.shards()),
             tokens: Tokens::new(settings.keep_tokens_ms),
             verdicts: Verdicts::new(settings),
@@ -179,6 +183,7 @@ impl Checkers {
         if let Ok(answer) = &reply {
             let call = &self.history.calls[ticket as usize];
             let asked = &call.transaction;
+            let owners = |key: &_| self.owners.since(ticket, key, &self.verdicts.slots);
             if call.is_from_client() {
                 self.tokens.on_answer(
                     ticket,
@@ -197,13 +202,13 @@ impl Checkers {
                         answer,
                         true_wall_us,
                     )?;
-                    self.lifetimes.on_answer(ticket, member, answer)?;
+                    self.lifetimes.on_answer(ticket, member, answer, owners)?;
                 }
             }
             // If its leader has run the request again, the outputs name that run's steps. They are checked in the client's answer.
             let may_have_rerun = matches!(call.role, CallRole::Attempt { has_program: true, .. });
             if !(may_have_rerun && matches!(answer, Answer::Committed(_))) {
-                self.lifetimes.on_answer(ticket, asked, answer)?;
+                self.lifetimes.on_answer(ticket, asked, answer, owners)?;
             }
             // A script whose keys have moved is told nothing but to run again.
             let is_told_nothing = matches!(answer, Answer::Stale(snapshots) if snapshots.is_empty());
@@ -245,6 +250,7 @@ impl Checkers {
             Event::Unanswerable(ticket) => self.on_unanswerable(ticket),
             Event::Controlling(id, control) => {
                 self.genuineness.on_controlling(*id, control);
+                self.owners.on_controlling(*id, control);
                 self.history.on_controlling(*id, !control.is_mark());
                 self.marks.extend(control.is_mark().then_some(*id));
                 Ok(())
@@ -333,6 +339,7 @@ impl Checkers {
         let is_first = self.replication.on_applied(node, earlier, delivery.id)?;
         if is_first {
             self.history.on_applied(delivery);
+            self.owners.on_delivery(delivery, self.history.calls.len() as Ticket);
             self.order.on_delivery(node.shard, delivery)?;
             if let Some(ticket) = self.history.ticket(delivery.id) {
                 self.abandoned.on_delivery(node.shard, delivery, ticket)?;

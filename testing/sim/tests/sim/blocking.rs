@@ -229,6 +229,15 @@ fn the_waiters_of_a_dead_node_hold_up_the_others_only_once() -> TestResult {
 }
 
 #[test]
+fn so_do_those_of_a_stuck_frontend_whose_node_answers_pings() -> TestResult {
+    let mut stage = Stage::new()?;
+    (0..5).try_for_each(|_| stage.send("s2b", "BLPOP b 0").map(drop))?;
+    let _stuck = std::mem::take(&mut stage.sessions);
+    let alive = stage.send("s1b", "BLPOP b 0")?;
+    stage.push_reaches(alive, 300)
+}
+
+#[test]
 fn a_new_leader_is_told_of_the_waiters_at_once() -> TestResult {
     let mut stage = Stage::new()?;
     let worker = stage.send("s2b", "BLPOP b 0")?;

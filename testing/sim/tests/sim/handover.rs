@@ -1,5 +1,6 @@
 //! A planned replacement: the successor copies as a learner, and takes its predecessor's place afterwards.
 
+use skein_data::Level;
 use skein_protocol::{LearnerState, NodeId, Role, Waiting};
 use skein_sim::world::Device;
 
@@ -192,7 +193,11 @@ fn a_learner_whose_log_hangs_has_not_caught_up() -> TestResult {
 /// Only `c` has the write. Its learner has lost its disk too, and takes its place before the others have copied the log.
 #[test]
 fn an_unsafe_recovery_does_not_take_an_empty_learner_for_the_best_log() -> TestResult {
-    let (mut shard, c) = (Shard::new(3)?, node("s0c")?);
+    [Level::GROUPS, Level::NEWEST].into_iter().try_for_each(promote_an_empty_learner_in_an_unsafe_recovery)
+}
+
+fn promote_an_empty_learner_in_an_unsafe_recovery(level: Level) -> TestResult {
+    let (mut shard, c) = (Shard::at(level)?, node("s0c")?);
     let old = shard.back_up("s0b")?;
     shard.write("s0a")?;
     shard.connect(&["c"])?;

@@ -131,6 +131,28 @@ fn an_exact_copy_does_not_get_the_seal_again() -> TestResult {
 }
 
 /// The keeper's answers are lost, so the seal is handed over again. Those messages come after it has been returned.
+/// `a` is confirmed beside `c` while `b` keeps its seal, so that statement is false. It costs a write only if a copy from that very stop
+/// reaches `b` before `a` or `c` does. Those two then see nothing but a planned reboot.
+#[test]
+fn a_seal_that_was_never_fetched_is_harmless_once_its_keeper_has_heard_a_peer() -> TestResult {
+    let play = |links| {
+        let mut shard = Shard::new(3)?;
+        let copy = shard.deposit_with_b()?;
+        shard.connect(&["ac"])?;
+        shard.reboot(A)?;
+        shard.confirm_without(&["s0b"], "s0a")?;
+        shard.connect(&["ac", links])?;
+        shard.run(900)?;
+        shard.try_the_copy(copy)
+    };
+    ["ab", "bc"].into_iter().try_for_each(play)?;
+    let unheard = play("b").map_err(|error| error.to_string());
+    ensure(
+        unheard.as_ref().is_err_and(|error| error.contains("Durability") || error.contains("is lost")),
+        unheard,
+    )
+}
+
 #[test]
 fn a_late_message_does_not_deposit_it_again() -> TestResult {
     let mut shard = Shard::new(3)?;

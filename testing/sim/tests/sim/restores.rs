@@ -1,8 +1,8 @@
 //! Filling a cluster from a backup: nobody sees a part of it, and no late step undoes anything.
 
 use skein_data::{
-    Answer, Control, Moment, Output, Record, RestoreStage, RowsBuilder, Timestamp, Token, TokenUse, Value,
-    Version, slot_of,
+    Answer, Control, Moment, Output, Record, RestoreStage, RosterChange, RowsBuilder, Timestamp, Token,
+    TokenUse, Value, Version, slot_of,
 };
 use skein_protocol::{MoveOrder, Settings};
 use skein_sim::world::Device;
@@ -137,6 +137,24 @@ fn a_cluster_that_awaits_its_restore_serves_nothing() -> TestResult {
         let ticket = cluster.ask("s0a", request)?;
         cluster.run(2_000_000)?;
         ensure(matches!(cluster.world.reply(ticket), Some(Err(_))), (request, cluster.world.reply(ticket)))?;
+    }
+    Ok(())
+}
+
+/// An added shard awaits no restore, and would serve its slots as empty ones.
+#[test]
+fn nor_does_it_add_a_shard_or_move_slots() -> TestResult {
+    for (adds, awaits_restore) in [(true, true), (false, true), (true, false), (false, false)] {
+        let mut cluster = TestCluster::new(Settings { awaits_restore, ..settings(2) })?;
+        let (leader, slot) = (node("s0a")?, slot_of(&cluster.key("x0")?.name));
+        let order = MoveOrder { first: slot, last: slot, to: 1, bytes_per_s: u64::MAX };
+        match adds {
+            true => cluster.world.change_roster(leader, RosterChange::Add(2, vec!["s2".into()])),
+            false => cluster.world.move_slots(leader, order),
+        }
+        cluster.run(DELAY_US)?;
+        let has_begun = cluster.lines.iter().any(|line| line.text.starts_with("multicasts"));
+        ensure(has_begun != awaits_restore, (adds, awaits_restore))?;
     }
     Ok(())
 }

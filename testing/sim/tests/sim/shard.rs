@@ -3,6 +3,7 @@
 use skein_data::{Answer, Output};
 use skein_protocol::{Role, Settings, Status};
 use skein_sim::Disk;
+use skein_sim::world::World;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -11,6 +12,19 @@ const FOREVER: u64 = 100_000;
 
 /// In message delays. It is longer than any timer after which a shard might stop counting on a replica.
 pub const TEN_SECONDS: u64 = 10_000;
+
+/// With this variable set, an old disk is written over the data of a machine that stays up, and so meets its seal.
+const IN_PLACE: &str = "OLD_DISKS_IN_PLACE";
+
+#[test]
+fn the_tests_of_old_disks_also_pass_beneath_a_seal() -> TestResult {
+    let modules = "absences duplicate_nodes handover initialization outdated_disks reboots seals tolerance";
+    let mut tests = std::process::Command::new(std::env::current_exe()?);
+    let output =
+        tests.env(IN_PLACE, "1").args(modules.split(' ').map(|name| format!("{name}::"))).output()?;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    Ok(())
+}
 
 /// One shard, whose replicas go by their letters.
 pub struct Shard(pub TestCluster, &'static str);
@@ -26,6 +40,11 @@ impl Shard {
             TestCluster::new(Settings { replicas, rollback_tolerance, ..settings(1) })?,
             &"abcde"[..replicas.into()],
         ))
+    }
+
+    /// Three replicas with this active level.
+    pub fn at(level: skein_data::Level) -> TestResult<Self> {
+        Ok(Self(TestCluster::new(Settings { level, ..settings(1) })?, "abc"))
     }
 
     pub fn run(&mut self, delays: u64) -> TestResult {
@@ -70,8 +89,11 @@ impl Shard {
     }
 
     pub fn restart_from(&mut self, name: &str, disk: Disk) -> TestResult {
-        self.0.world.swap_disk(node(name)?, disk);
-        self.restart(name, false)
+        let restore =
+            if std::env::var_os(IN_PLACE).is_some() { World::restore_in_place } else { World::swap_disk };
+        restore(&mut self.0.world, node(name)?, disk);
+        self.0.world.start(node(name)?);
+        Ok(())
     }
 
     /// Kills these replicas, and lets a long time pass.

@@ -100,3 +100,25 @@ fn an_outage_leaves_the_round_trip_as_it_was() -> TestResult {
     }
     Ok(())
 }
+
+/// Its disk hangs at each stage of its recovery, while a write waits there.
+#[test]
+fn a_recovering_replica_asks_for_its_leader_only_by_a_timer() -> TestResult {
+    let (leader, restarted, mut has_asked) = (node("s0a")?, node("s0b")?, false);
+    for after_ms in 0..16 {
+        let mut cluster = TestCluster::new(settings(1))?;
+        cluster.world.crash(restarted, 0);
+        cluster.call("s0a", "set x0 a")?;
+        cluster.world.start(restarted);
+        cluster.run(after_ms * MS)?;
+        cluster.world.stall(restarted, Device::Log, 1_000 * MS);
+        cluster.lines.clear();
+        cluster.ask("s0b", "set x0 b")?;
+        cluster.run(20 * MS)?;
+        let heard = cluster.lines.iter().filter(|line| line.node == leader);
+        let questions = heard.filter(|line| line.text.contains("WhoLeads")).count();
+        ensure(questions <= 2, (after_ms, questions))?;
+        has_asked |= questions > 0;
+    }
+    ensure(has_asked, "no question")
+}

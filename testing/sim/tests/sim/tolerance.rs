@@ -216,3 +216,57 @@ fn another_shard_reports_that_all_disks_of_a_shard_were_rolled_back() -> TestRes
     let error = cluster.run(100 * DELAY_US).err().ok_or("no report")?.to_string();
     ensure(error.contains("s0a saw shard 1 lose commits"), error)
 }
+
+/// `a` is started on a new machine while its old one is paused, commits a write with `c`, and is destroyed. The old machine then
+/// wakes, or restarts its process, or reboots. Meanwhile each peer keeps its disk, loses it, or gets an old copy.
+fn start_the_old_id_on_a_new_machine(clock_us: i64, old_machine: &str, fates: [&str; 2]) -> TestResult {
+    let (mut shard, a, old) = (Shard::new(3)?, node("s0a")?, node("s0z")?);
+    shard.run(1_000)?;
+    let copies = [shard.back_up("s0b")?, shard.back_up("s0c")?];
+    shard.0.world.pause(a, 2_000_000);
+    shard.0.world.duplicate(a, [0, 0]);
+    shard.0.world.set_clock(a, clock_us);
+    shard.0.world.start(a);
+    shard.0.run_until("s0a", "has recovered")?;
+    shard.connect(&["ac"])?;
+    shard.run(400)?;
+    shard.write("s0c")?;
+
+    shard.kill("s0a")?;
+    shard.0.world.reroute(0, [100, 100]);
+    match old_machine {
+        "restarts" => shard.0.world.kill(old, 0),
+        "reboots" => shard.0.world.crash(old, 0),
+        _ => {}
+    }
+    shard.0.world.start(old);
+    for ((name, fate), copy) in ["s0b", "s0c"].into_iter().zip(fates).zip(copies) {
+        match fate {
+            "runs" => {}
+            "old" => shard.restart_from(name, copy)?,
+            _ => shard.restart(name, fate == "empty")?,
+        }
+    }
+    let links = if fates[0] == "old" { ["ab", "ac", "abc"] } else { ["ac", "ab", "abc"] };
+    for links in links {
+        shard.connect(&[links])?;
+        shard.run(3_000)?;
+        ["s0b", "s0c"].into_iter().try_for_each(|name| shard.read_nothing_stale(name))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_old_id_on_a_new_machine_loses_nothing_within_the_tolerance() -> TestResult {
+    let fates = ["runs", "reboots", "empty", "old"];
+    let mut losses = Vec::new();
+    for fates in fates.into_iter().flat_map(|b| fates.map(|c| [b, c])).filter(|fates| *fates != ["old"; 2]) {
+        for (clock_us, old_machine) in
+            [0, -1_050_000].into_iter().flat_map(|us| ["wakes", "restarts", "reboots"].map(|it| (us, it)))
+        {
+            let result = start_the_old_id_on_a_new_machine(clock_us, old_machine, fates);
+            losses.extend(result.err().map(|error| (clock_us, old_machine, fates, error.to_string())));
+        }
+    }
+    ensure(losses.is_empty(), losses)
+}

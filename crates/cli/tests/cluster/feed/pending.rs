@@ -64,14 +64,17 @@ fn large_entries() -> String {
     Vec::from_iter((10..19).map(|id| format!("XADD jobs {id}-0 a {}", "v".repeat(1_000_000)))).join(", ")
 }
 
+/// It is expected to fail. With `should_panic` it could not be skipped where Redis is missing.
 #[test]
-#[should_panic(expected = "xgroup restore jobs")]
 fn a_redis_gets_them_in_a_large_stream() {
-    let redis = Redis::start_with(&[]).expect("without Redis nothing runs `xgroup restore jobs`");
-    mirror(
-        &format!("XADD jobs 1-0 a b, {}, XDEL jobs 1-0, XGROUP RESTORE jobs g cy 1-0 1 1", large_entries()),
-        redis.connect(),
-    );
+    let Some(redis) = Redis::start_with(&[]) else {
+        return crate::transactions::skip("a copy in Redis", "redis-server");
+    };
+    let commands =
+        format!("XADD jobs 1-0 a b, {}, XDEL jobs 1-0, XGROUP RESTORE jobs g cy 1-0 1 1", large_entries());
+    let run = std::panic::AssertUnwindSafe(|| mirror(&commands, redis.connect()));
+    let failure = std::panic::catch_unwind(run).expect_err("the bug is fixed").downcast::<String>().unwrap();
+    assert!(failure.contains("xgroup restore jobs"), "{failure}");
 }
 
 #[test]
