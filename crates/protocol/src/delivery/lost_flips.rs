@@ -1,0 +1,63 @@
+//! Finishing a flip that its other shard has lost.
+//!
+//! A shard that was forced to start refuses the transactions that it has lost. But it [must know](crate::Settings::required_moves) each move
+//! of which any node has heard, and both ends of that will act on it. A target that abandoned the flip would first delete the rows, and a
+//! source would first serve the slots again. So news of the move comes before the refusal, and overrules it.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use skein_data::{Control, ControlOp, MapChanges, Timestamp, Verdict};
+use skein_multicast::Phase;
+
+use super::{Env, Open, Scheduler};
+use crate::learner::Learned;
+use crate::{Decision, NodeId, Outcome, Routing, TxnId};
+
+/// A shard takes part in one move at a time, so one that is still open there is among the latest.
+const LATEST_MOVES: usize = 64;
+
+impl Scheduler {
+    /// Comes before the answer to a status query.
+    pub(super) fn tell_of_lost_flips(&self, asker: NodeId, id: TxnId, env: &mut Env) {
+        let MapChanges { roster, moved } = &env.cx.settings.required_moves;
+        let ends = [asker.shard, env.cx.me.shard];
+        let mut moved = Vec::from_iter(moved.iter().copied().filter(|range| ends.contains(&range.owner)));
+        moved.sort_by_key(|range| Reverse(range.epoch));
+        moved.truncate(LATEST_MOVES);
+        moved.sort_by_key(|range| range.first);
+        if !moved.is_empty() && !self.open.contains_key(&id) {
+            let news = MapChanges { roster: roster.clone(), moved };
+            env.cx.send(asker, Routing::Roster(news.into()));
+        }
+    }
+
+    /// Takes a transaction that the other shard has refused to be decided, if it is a flip that is known to have been. Returns whether so.
+    pub fn finish_lost_flip(&mut self, id: TxnId, env: &mut Env) -> bool {
+        let epoch_of = |open| self.known_epoch(open, env);
+        let Some(timestamp) = self.open.get(&id).and_then(epoch_of) else { return false };
+        // Of several attempts at one flip, another may be the one that was decided.
+        env.cx.count_steps(self.open.len());
+        if self.open.values().filter_map(|open| self.known_epoch(open, env)).count() > 1 {
+            return false;
+        }
+        let verdicts = [(); 2].map(|()| Verdict::Yes(Vec::new())).into();
+        let decision = Arc::new(Decision { timestamp, verdicts, spans_origins: true });
+        self.on_learned(id, &Learned::Outcome(Outcome::Decided(decision)), env);
+        true
+    }
+
+    /// When the slots are known to have gone to the target, if this is an undecided flip of the shard's move that can have had that timestamp.
+    fn known_epoch(&self, open: &Open, env: &Env) -> Option<Timestamp> {
+        let Control { handover, action: ControlOp::Flip { id, .. } } = open.part.control()? else {
+            return None;
+        };
+        self.slots.ownership.state().moving.filter(|moving| moving.id == *id)?;
+        let hint = env.cx.settings.slots.range_of(handover.first);
+        let fits = match open.progress.phase() {
+            Phase::Final(timestamp) => *timestamp == hint.epoch,
+            _ => open.progress.is_undecided() && open.proposed.timestamp <= hint.epoch,
+        };
+        (fits && hint.owner == handover.to).then_some(hint.epoch)
+    }
+}
