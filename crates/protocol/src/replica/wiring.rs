@@ -359,6 +359,9 @@ impl Replica {
                     }
                     warmed -= 1;
                     let (id, learned) = env.learner.poll().expect("it was just warmed");
+                    if let Learned::Outcome(crate::Outcome::Refused) = learned {
+                        scheduler.iter_mut().for_each(|it| _ = it.finish_lost_flip(id, &mut env));
+                    }
                     scheduler.iter_mut().for_each(|scheduler| scheduler.on_learned(id, &learned, &mut env));
                     if let Learned::Outcome(outcome) = learned {
                         delegate.on_outcome(id, &outcome, env.cx);
