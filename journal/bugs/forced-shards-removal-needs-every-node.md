@@ -1,6 +1,6 @@
-# A forced shard cannot be removed while a node of another shard is down
+# A forced shard could not be removed while a node of another shard was down
 
-Status: open. Found by a model testing the fixes to recovery.
+Status: fixed from level 3. Found by a model testing the fixes to recovery.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Status: open. Found by a model testing the fixes to recovery.
 
 ## Cause
 
-Only its own delegate can release a transaction that the forced shard has lost. It is what remains of [an earlier bug](forced-shard-cannot-be-removed.md).
+Only its own delegate could release a transaction that the forced shard had lost. It is what remained of [an earlier bug](forced-shard-cannot-be-removed.md).
 
 ## Fix
 
-None yet.
+A shard whose leaving has committed confirms every transaction that it does not have open. It proposes no more that span shards, so even a deposed leader knows all that can be.
 
 ## Test
 
-`testing/known-bugs/forced-shards-removal-needs-every-node.py`, which is expected to fail.
+`histories::ids::a_forced_shard_is_removed_while_a_delegate_is_down` catches `LeavingShardNeedsEveryDelegate`.
+
+## Cost
+
+None.

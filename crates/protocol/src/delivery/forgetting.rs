@@ -157,14 +157,19 @@ pub(super) fn has_open_with(shard: ShardId, txn_table: &TxnTable) -> bool {
 
 /// Answers another destination's question about decided transactions. Each was proposed here, before any horizon
 /// that covers it; so if it is covered and not open, it has ended and been forgotten.
+///
+/// A shard that is leaving proposes no more. Once that is committed, even a deposed leader knows all that can still be open.
 pub(super) fn answer_ended(to: NodeId, mut ids: Vec<TxnId>, env: &mut Env) {
     env.cx.count_steps(ids.len());
     let txn_table = env.txn_table;
-    if env.cx.settings.level >= Level::THIRD {
+    let has_level = env.cx.settings.level >= Level::THIRD;
+    let is_closed = has_level && txn_table.shard_state.roster.is_closed(env.cx.me.shard);
+    if has_level {
         ask_for_lost_horizons(&ids, env);
     }
     ids.retain(|id| {
-        txn_table.ended.get(*id).is_some() || (txn_table.is_released(*id) && !txn_table.open.contains_key(id))
+        txn_table.ended.get(*id).is_some()
+            || ((is_closed || txn_table.is_released(*id)) && !txn_table.open.contains_key(id))
     });
     env.cx.send(to, Request::Ended(ids));
 }

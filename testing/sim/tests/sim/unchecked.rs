@@ -249,6 +249,10 @@ impl UncheckedCluster {
                         (*store, disk.store) = (installed.1.clone(), Some(installed));
                     }
                 }
+                Effect::Export(number, export) => {
+                    let saved = disk.store.iter().flat_map(|(_, store)| store.clone()).collect::<Store>();
+                    replica.handle_exported(number, saved.export(&export));
+                }
                 Effect::Reply(ticket, reply) => _ = self.replies.insert(ticket, reply.ok()),
                 Effect::Report(event) => events.push(event),
                 _ => {}

@@ -1,7 +1,7 @@
 //! Another shard sees both histories, and the wall clock keeps neither their ballots nor their ids apart.
 
-use skein_data::Op;
-use skein_protocol::Event;
+use skein_data::{Op, RosterChange, SLOTS};
+use skein_protocol::{Event, MoveOrder};
 
 use super::{A, ALL, B, HOUR_US, WITNESS, start_all_on, write};
 use crate::cluster::settings;
@@ -66,4 +66,20 @@ fn transactions_that_a_forced_shard_has_lost_are_forgotten_by_the_others() {
     cluster.initialize(0, 2);
     cluster.run(20_000);
     assert_eq!(cluster.status(WITNESS).remembered_transactions, 0);
+}
+
+#[test]
+fn a_forced_shard_is_removed_while_a_delegate_is_down() {
+    let mut cluster = UncheckedCluster::new(settings(2));
+    (0..3).for_each(|_| assert!(cluster.set(WITNESS, &[0, 1], "old", 1_000)));
+    cluster.isolated.insert(WITNESS);
+    cluster.initialize(0, 2);
+    let order = MoveOrder { first: 0, last: SLOTS / 2 - 1, to: 1, bytes_per_s: u64::MAX };
+    cluster.replica(A).move_slots(order).unwrap();
+    for change in [RosterChange::Leave(0), RosterChange::Remove(0)] {
+        cluster.run(10_000);
+        cluster.replica(A).change_roster(&change).unwrap();
+    }
+    cluster.run(10_000);
+    assert!(cluster.replica(nodes(1, "a")[0]).slot_map().roster().is_removed(0));
 }

@@ -1,5 +1,6 @@
 //! One shard has two histories: it was initialized again, went back to copies of its disks, or had too many old ones.
 
+mod flips;
 mod ids;
 
 use skein_protocol::{Event, Finding, Message, NodeId, Role, Routing, Settings, Stored, Waiting};
