@@ -1,6 +1,6 @@
 # Hundreds of blocking pops had their pipeline's later writes refused
 
-Status: open for reads of streams, and fixed for pops. Found by a model testing the fixes to blocking commands. 0.2.0 does not have it.
+Status: fixed, for `XREADGROUP` at level 3. Found by a model testing the fixes to blocking commands. 0.2.0 does not have it.
 
 ## Cause
 
@@ -11,12 +11,12 @@ Each pop [looks before it takes](closed-waiter-takes-a-later-job.md), which is t
 Once a long pipeline has waited 0.1 s, one read counts the elements of its next pops' keys. The pops that those suffice for share one transaction with their neighbours, so no write goes to an empty queue.
 Conditions decline it as a whole if another client was quicker, and the pops then go on singly.
 
-`XREAD` and `XREADGROUP` with `BLOCK` still take their own rounds, since no condition says that a stream has something for them. 500 of the latter took 17 s on an overloaded machine, and the write behind them was refused.
-One read with a `COUNT` avoids that.
+`XREAD` and `XREADGROUP` with `BLOCK` were left out at first, since no condition says that a stream has something for them. 500 of the latter took 17 s on an overloaded machine.
+Now each is preceded by a read of one entry and the expectation of its result, as in a script's run. A group's lag says for how many that is worth trying. If the transaction is stale, its first half is tried.
 
 ## Tests
 
-`blocking_pops_of_full_queues_share_transactions` and `catching_up_changes_no_reply` in `crates/commands/tests/session/catching_up.rs`. There `blocking_reads_of_a_full_stream_share_transactions` is expected to fail.
+`blocking_pops_of_full_queues_share_transactions` and `catching_up_changes_no_reply` in `crates/commands/tests/session/catching_up.rs`. For streams they are `blocking_reads_of_a_full_stream_share_transactions` and `catching_up_changes_no_reply_about_streams`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A pipelined write to a failed shard locks its neighbour's key on a healthy one
 
-Status: open, for a pipeline with a script or with a write of several shards. For the others it is fixed at level 3.
+Status: fixed at level 3.
 
 ## How it showed
 
@@ -12,29 +12,31 @@ Two independent `SET`s arrived together on one connection, just as the second on
 
 ## Fix
 
-[`withdrawing.rs`](../../crates/protocol/src/delivery/withdrawing.rs) has two rules.
+[`withdrawing.rs`](../../crates/protocol/src/delivery/withdrawing.rs) has these rules.
 
 - **A leader votes on a pipeline's transaction only once every shard has saved it.** Until then it can abandon it, and the session sends the commands apart. A leader without followers used to draw such votes for a second.
-  Now a shard must fail within about one message delay of that vote. This holds for every pipeline.
-- **If it does, the healthy shard withdraws its part** once a failover's time has passed. Its commands get `REFUSED`, its keys are free, and the other shards' commands still take effect.
-  The vote stays in the log, so all shards reach the same decision. This needs each command or block that writes to have one shard.
+- **If a shard fails after that vote, the healthy ones withdraw** once a failover's time has passed, or once its leader says that it has no majority. Each logs which shards it takes for healthy.
+- **A unit is dropped if all of its shards have said that of each other.** It gets `REFUSED`, and its keys are free. The units that need the failed shard stay in doubt, as they would alone. Units that share a written key
+  count as one, since the later has read the earlier. The delegate works out those groups from the steps, so scripts, `MSET`s and blocks are all alike.
+- **A vote commits before it is cast, and a delivery before anybody sees it.** So a new leader can abandon a transaction without a logged vote, and withdraw from one without a delivery. The next pipeline at a key does not wait for that
+  delivery, because its own vote follows it in the log.
 
-## What is left
+The first fix had only whole parts withdrawn, and only by the leader that had voted. It left out every pipeline with a script or a write of several shards.
 
-- With a script, or a unit that writes and spans shards, as `MSET` or a block with a token may, no shard can drop its part alone. If a shard fails in that one message delay, all the transaction's keys stay locked until it is back.
-  The healthy shards would have to agree on which units to drop, and later units have read the earlier ones' writes.
-- The same holds if the healthy shard changes its leader in the half second before it withdraws.
+## What cannot be freed
+
+- The keys of a unit that shares a written key with one in doubt. In `MSET b 1 c 1`, `MSET c 2 a 2`, the failed shard of `a` may have shown the second.
+- If a second shard fails while the healthy ones exchange their word, the units that are not dropped yet wait for that one too.
+- A majority of hung disks looks like slow ones, so the keys are freed only once that shard counts as failed.
 
 ## Test
 
-`testing/sim/tests/sim/neighbours.rs` fails a shard at each message delay of a pipeline, with six mutants in `isolation.toml`. Its `nor_does_it_beside_a_write_of_several_shards` is expected to fail.
-
-On 3 × 3 processes, 30 connections kept pipelining an `INCR` on each shard, and a whole shard was paused three times. Of 60 healthy keys, 30, 32 and 0 stayed locked before, and now none. 42 commands were withdrawn, and every counter matched its replies.
+`testing/sim/tests/sim/neighbours.rs` fails a shard at each message delay of pipelines of commands, of blocks with and without tokens, and of scripts, also together with a healthy shard's leader. The mutants are in `isolation.toml`.
 
 ## Cost
 
-A round of a pipeline that writes to several shards takes five message delays in place of three: one for the late vote, and one for each shard to say that it keeps its part. With a script or a write of several shards it takes four.
-There is no further sync. Single commands and blocks, `ASYNC` requests and reads are as before.
+A round of a pipeline that writes to several shards takes nine message delays and three syncs, in place of three and one. Pipelines that write one key follow each other after three delays and a sync, not one delay.
+If each unit needs all of the round's shards, it takes four delays and one sync. Single commands and blocks, `ASYNC` requests, reads, and pipelines of one shard are as before.
 
 A withdrawn command is refused although its own shard is healthy, and is told so only once the failed shard is back. It used to succeed then.
 
@@ -56,4 +58,4 @@ The first two were built, and measured at 3 × 3 with 1 ms of delay on a busy ma
   committed later commands. Every failover or slow moment would then put refusals in the middle of pipelines, where today they are retried unseen. Blocks across shards still need the present protocol. So it is a second
   commit protocol with a price of its own. Withdrawing keeps the one protocol, and pays that price only after a shard has failed.
 - **The healthy shard commits its part alone.** That needs no word to the delegate. But the other shard may only be cut off, and still serve reads that miss the earlier write.
-- **Each shard confirms once its delivery has committed.** A new leader could then withdraw too. But every round would take a second sync with its keys locked.
+- **No logged vote: a new leader withdraws with a vote of its own.** That saves a sync, but shards would reach different decisions, and a unit that stays on two of them could take effect on one.

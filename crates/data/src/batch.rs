@@ -53,8 +53,13 @@ impl Transaction {
 
 impl Step {
     #[inline]
-    fn is_in_batch(&self) -> bool {
+    pub(crate) fn is_in_batch(&self) -> bool {
         self.position & BATCH_FLAG != 0
+    }
+
+    /// The first position of its member, if it is part of a batch.
+    pub(crate) fn member_start(&self) -> u32 {
+        self.position & !INDEX_MASK
     }
 
     /// The index of its member, if it is part of a batch.

@@ -36,7 +36,8 @@ pub enum Expected {
 }
 
 impl Expected {
-    pub(crate) fn of(result: &Result<Output, StepError>) -> Self {
+    /// What matches this result.
+    pub fn of(result: &Result<Output, StepError>) -> Self {
         match result {
             Err(error) => Self::StepError(*error),
             Ok(output @ Output::String(value)) if value.len() > MAX_EXPECTED_BYTES => Self::digest_of(output),

@@ -104,7 +104,7 @@ pub enum Answer {
     Partial(Box<PartialAnswer>),
 }
 
-/// The answer to a [loose](crate::Sharing::Loose) transaction of which some parts were withdrawn.
+/// The answer to a [loose](crate::Sharing::is_loose) transaction of which some units were withdrawn.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PartialAnswer {
     /// What it would have been otherwise. That holds for each unit without a withdrawn step.

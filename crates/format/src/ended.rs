@@ -31,9 +31,9 @@ impl Ended<'_> {
         postcard::from_bytes(self.outcome).expect("it was encoded here")
     }
 
-    /// Whether this shard had withdrawn its part. A byte then follows the outcome.
-    pub fn is_withdrawn(self) -> bool {
-        !postcard::take_from_bytes::<Outcome>(self.outcome).expect("it was encoded here").1.is_empty()
+    /// This shard's [fate](crate::Fate::healthy). It follows the outcome only if the shard had withdrawn.
+    pub fn fate(self) -> Destinations {
+        postcard::from_bytes(self.outcome).map(|(_, fate): (Outcome, _)| fate).unwrap_or_default()
     }
 
     /// The other destinations, until all are known to have committed the transaction's end.
@@ -159,9 +159,15 @@ impl EndedTxns {
         self.insert_with(id, |bytes| encode(outcome, bytes), others);
     }
 
-    /// The same for one whose part this shard [had withdrawn](Ended::is_withdrawn).
-    pub fn insert_withdrawn(&mut self, id: TxnId, outcome: &Outcome, others: impl Iterator<Item = ShardId>) {
-        self.insert_with(id, |bytes| encode(&(outcome, true), bytes), others);
+    /// The same for one whose part this shard [had withdrawn](Ended::fate).
+    pub fn insert_withdrawn(
+        &mut self,
+        id: TxnId,
+        outcome: &Outcome,
+        fate: &[ShardId],
+        others: impl Iterator<Item = ShardId>,
+    ) {
+        self.insert_with(id, |bytes| encode(&(outcome, fate), bytes), others);
     }
 
     fn insert_with(

@@ -37,7 +37,7 @@ pub enum Entry {
     /// A script that has had no vote gets the steps of a later run; see `scripts`. Or a part is withdrawn; see `withdrawing`.
     Amend(TxnId, Packed),
     /// The transaction is decided, but by a vote from the other side of an unsafe recovery, which this shard's data
-    /// contradicts. Or its part was withdrawn. It changes nothing here.
+    /// contradicts. It changes nothing here.
     Skip(TxnId, Arc<Decision>),
     /// A transaction that has had no vote which can count gets this time of the shard, in milliseconds; see `dating`.
     Date(TxnId, u64),
@@ -56,6 +56,10 @@ pub enum Entry {
     },
     /// What the next delivery, in the same block, publishes.
     Published(Vec<skein_data::Publication>),
+    /// The only vote that the shard can cast on this loose transaction; see `withdrawing`. It needs level 3.
+    Vote(TxnId, Box<Verdict>),
+    /// The next delivery or skip, in the same block, is of a part that was withdrawn with this fate. It needs level 3.
+    Withdrawn(Destinations),
 }
 
 impl Entry {
@@ -88,6 +92,9 @@ pub struct Proposed {
     pub is_dated: bool,
     /// The shard's origin at the time.
     pub origin: OriginTag,
+    /// Set for the delivery of a withdrawn part: what the shard's vote says of the steps that are left.
+    #[serde(skip)]
+    pub verdict_on_rest: Option<Box<Verdict>>,
 }
 
 impl Proposed {
@@ -96,8 +103,16 @@ impl Proposed {
         (self.window.now_ms, self.is_dated) = (now_ms, true);
     }
 
-    /// What this shard voted.
-    pub fn own_verdict<'a>(&self, decision: &'a Decision) -> &'a Verdict {
+    /// Prepares a withdrawn part for its delivery.
+    pub fn narrow_verdict(&mut self, decision: &Decision) {
+        self.verdict_on_rest = Some(self.own_verdict(decision).on_rest(&self.part.unpack()).into());
+    }
+
+    /// What this shard voted on the part's steps.
+    pub fn own_verdict<'a>(&'a self, decision: &'a Decision) -> &'a Verdict {
+        if let Some(verdict) = &self.verdict_on_rest {
+            return verdict;
+        }
         let own = self.destinations.iter().position(|&shard| shard == self.timestamp.shard);
         &decision.verdicts[own.expect("only a destination proposes")]
     }

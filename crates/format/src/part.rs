@@ -13,7 +13,7 @@ use crate::{Index, Prefetched};
 #[derive(Clone, Debug)]
 pub struct PreparedPart {
     part: Part,
-    note: Option<Note>,
+    note: Option<Box<Note>>,
     packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
     flushes: bool,
@@ -37,10 +37,8 @@ pub struct PreparedPart {
 /// From level 3, this may follow a part in its encoding. It is a stored format: add variants only at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Note {
-    /// The transaction is shared by the units of a pipeline.
+    /// The transaction is shared by the units of a pipeline. A [vote](Packed::with_vote) may follow.
     Shared(Sharing),
-    /// The part, which is now empty, has been withdrawn after this vote.
-    Withdrawn(Box<Verdict>),
 }
 
 /// The parts that a run of a script has left for the other shards. A later run may replace it only if it leaves the same.
@@ -107,9 +105,16 @@ impl Packed {
         postcard::from_bytes(&self.0).expect("a checksummed block holds whole parts")
     }
 
-    /// Whether its shard has [withdrawn](PreparedPart::withdrawn) it.
-    pub fn is_withdrawn(&self) -> bool {
-        PreparedPart::from(self).withdrawn_vote().is_some()
+    /// A shared part, followed by the vote that its shard has logged.
+    pub fn with_vote(&self, verdict: &Verdict) -> Self {
+        let mut bytes = self.0.to_vec();
+        crate::encode(verdict, &mut bytes);
+        Self(bytes.into())
+    }
+
+    /// That vote, if it has one.
+    pub fn vote(&self) -> Option<Verdict> {
+        postcard::from_bytes(&self.0).ok().map(|(_, _, verdict): (Part, Note, _)| verdict)
     }
 }
 
@@ -165,31 +170,21 @@ impl PreparedPart {
         Ok(Self { note, ..Self::new(part, packed.into()) })
     }
 
-    /// What takes the place of a [loose](Sharing::Loose) part that its shard withdraws after it has voted `verdict`.
-    pub fn withdrawn(verdict: Verdict) -> Self {
-        Self { note: Some(Note::Withdrawn(verdict.into())), ..Part::default().into() }
-    }
-
-    /// That verdict.
-    pub fn withdrawn_vote(&self) -> Option<&Verdict> {
-        if let Some(Note::Withdrawn(verdict)) = &self.note { Some(verdict) } else { None }
-    }
-
     /// Says how the units of a pipeline share its transaction, if they do. That needs level 3.
     pub fn set_sharing(&mut self, sharing: Option<Sharing>) {
-        (self.note, self.packed) = (sharing.map(Note::Shared), OnceLock::new());
+        (self.note, self.packed) = (sharing.map(|it| Note::Shared(it).into()), OnceLock::new());
     }
 
     /// See [`set_sharing`](Self::set_sharing).
     #[inline]
-    pub fn sharing(&self) -> Option<Sharing> {
-        if let Some(Note::Shared(sharing)) = self.note { Some(sharing) } else { None }
+    pub fn sharing(&self) -> Option<&Sharing> {
+        self.note.as_deref().map(|Note::Shared(sharing)| sharing)
     }
 
-    /// Whether its shard may withdraw it.
+    /// Whether its shard may withdraw some of it.
     #[inline]
     pub fn is_loose(&self) -> bool {
-        self.sharing() == Some(Sharing::Loose)
+        self.sharing().is_some_and(Sharing::is_loose)
     }
 
     /// The same request with the steps from a later run of its scripts.
@@ -285,18 +280,17 @@ mod tests {
 
     #[test]
     fn notes_keep_their_encoding() {
-        let shared = |sharing| {
-            let mut part = PreparedPart::from(Part::default());
-            part.set_sharing(sharing);
-            assert_eq!(PreparedPart::from(part.packed()).sharing(), sharing);
-            part.packed().bytes()[4..].to_vec()
-        };
-        assert_eq!(
-            [None, Some(Sharing::Tied), Some(Sharing::Loose)].map(shared),
-            [&[][..], &[0, 0], &[0, 1]]
-        );
-        let withdrawn = PreparedPart::withdrawn(Verdict::Yes(Vec::new()));
-        assert!(withdrawn.packed().is_withdrawn() && withdrawn.packed().bytes() == [0, 0, 0, 0, 1, 0, 0]);
+        let step = Step { position: 7, key: Key::data("k"), op: Op::Get };
+        let (plain, vote) = (Part { steps: vec![step], ..Part::default() }, Verdict::Yes(Vec::new()));
+        let mut part = PreparedPart::from(plain.clone());
+        let plain_bytes = part.packed().len();
+        let mut sharing = Sharing::of(&[(4, &plain), (5, &plain)], &[7]).remove(0);
+        sharing.fates.insert(4, [4, 6][..].into());
+        part.set_sharing(Some(sharing.clone()));
+        let voted = part.packed().with_vote(&vote);
+        assert_eq!(voted.bytes()[plain_bytes..], [0, 1, 7, 0, 1, 1, 4, 1, 4, 2, 4, 6, 0, 0]);
+        assert_eq!(PreparedPart::from(&voted).sharing(), Some(&sharing));
+        assert_eq!((part.packed().vote(), voted.vote()), (None, Some(vote)));
     }
 
     #[test]

@@ -140,6 +140,7 @@ impl TxnTable {
         self.position = position;
         // A transaction that ran at once is delivered by the very next entry, so it is not inserted into `open`.
         let mut latest: Option<(TxnId, Proposed)> = None;
+        let mut fate = None;
         for entry in entries {
             let stays_open =
                 |(id, _): &mut (TxnId, _)| !matches!(&entry, Entry::Deliver { id: other, .. } if other == id);
@@ -160,7 +161,7 @@ impl TxnTable {
                     proposed.window.token_clock_ms += token_delay_ms;
                     self.window.token_clock_ms =
                         self.window.token_clock_ms.max(proposed.window.token_clock_ms);
-                    self.end_decided(id, &proposed, decision.clone());
+                    self.end_decided(id, &mut proposed, decision.clone(), fate.take());
                     deliveries.push(Delivery { id, index: position.index, proposed, decision, cost_bytes });
                 }
                 Entry::Amend(id, part) => {
@@ -173,14 +174,15 @@ impl TxnTable {
                     self.window_ballot = Some(position.ballot);
                 }
                 Entry::Skip(id, decision) => {
-                    let proposed = self.open.remove(&id).expect("only what was proposed is skipped");
-                    if proposed.part.is_withdrawn() {
-                        self.end_withdrawn(id, proposed, decision);
-                    } else {
-                        self.end_decided(id, &proposed, decision);
-                        skipped.push((id, proposed.destinations));
-                    }
+                    let mut proposed = self.open.remove(&id).expect("only what was proposed is skipped");
+                    self.end_decided(id, &mut proposed, decision, fate.take());
+                    skipped.push((id, proposed.destinations));
                 }
+                Entry::Vote(id, verdict) => {
+                    let part = &mut self.open.get_mut(&id).expect("only what is open gets a vote").part;
+                    *part = part.with_vote(&verdict);
+                }
+                Entry::Withdrawn(healthy) => fate = Some(healthy),
                 Entry::Published(messages) => published.extend(messages),
                 Entry::Slots(state) => self.shard_state = state,
                 Entry::Tick { clock, window, records_until_ms, nonce } => {
@@ -202,15 +204,21 @@ impl TxnTable {
         self.open.extend(latest);
     }
 
-    fn end_decided(&mut self, id: TxnId, proposed: &Proposed, decision: Arc<Decision>) {
+    fn end_decided(
+        &mut self,
+        id: TxnId,
+        proposed: &mut Proposed,
+        decision: Arc<Decision>,
+        fate: Option<Destinations>,
+    ) {
         self.highest = self.highest.max(decision.timestamp.counter);
-        self.end(id, &Outcome::Decided(decision), &proposed.destinations, proposed.timestamp.shard);
-    }
-
-    fn end_withdrawn(&mut self, id: TxnId, proposed: Proposed, decision: Arc<Decision>) {
-        self.highest = self.highest.max(decision.timestamp.counter);
-        let others = proposed.destinations.into_iter().filter(|&other| other != proposed.timestamp.shard);
-        self.ended.insert_withdrawn(id, &Outcome::Decided(decision), others);
+        let own = proposed.timestamp.shard;
+        let Some(fate) = fate else {
+            return self.end(id, &Outcome::Decided(decision), &proposed.destinations, own);
+        };
+        proposed.narrow_verdict(&decision);
+        let others = proposed.destinations.iter().copied().filter(|&other| other != own);
+        self.ended.insert_withdrawn(id, &Outcome::Decided(decision), &fate, others);
     }
 
     fn end(&mut self, id: TxnId, outcome: &Outcome, destinations: &[ShardId], own: ShardId) {

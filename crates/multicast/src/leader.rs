@@ -40,7 +40,7 @@ pub enum Phase<D> {
     Decided(Timestamp, D),
     /// Some destination has abandoned it.
     Refused,
-    /// This leader has logged its end without a decision. It keeps its lock until that is committed.
+    /// This leader has logged an end that a successor need not repeat. It keeps its lock until that is committed.
     Ending,
 }
 
@@ -171,6 +171,12 @@ impl<V, D> Progress<V, D> {
     /// Notes that the leader has logged its end without a decision.
     pub fn end(&mut self) {
         assert!(self.is_undecided(), "a transaction is ended after its outcome or its end");
+        self.phase = Phase::Ending;
+    }
+
+    /// Notes that the leader has logged a delivery which counts only once it has committed.
+    pub fn end_decided(&mut self) {
+        assert!(matches!(self.phase, Phase::Decided(..)), "a transaction is delivered without a decision");
         self.phase = Phase::Ending;
     }
 

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::routing::LogWatch;
 use crate::warming::pop_rewinding;
 use crate::{
-    Ack, Ballot, Dating, Decision, Event, Evidence, NodeId, Offer, Outcome, Proposal, QuorumAck, TxnId,
+    Ack, Ballot, Dating, Decision, Event, Evidence, Fate, NodeId, Offer, Outcome, Proposal, QuorumAck, TxnId,
     Validity, Vote,
 };
 
@@ -28,6 +28,7 @@ pub(crate) enum Learned {
     LockedEverywhere(Dating),
     OwnIsLast,
     Outcome(Outcome),
+    Fate(ShardId, Box<Fate>),
 }
 
 /// What all the other shards have said of a transaction.
@@ -127,6 +128,7 @@ impl Learner {
                 let rechecked = self.multicast.hear_held(from, held);
                 self.watch_log(from, held.ballot, rechecked, cx);
             }
+            Evidence::Fate(id, fate) => self.learn(id, Learned::Fate(from, fate), cx),
             Evidence::Outcome(id, outcome) => {
                 self.multicast.forget(id);
                 self.learn(id, Learned::Outcome(outcome), cx);
@@ -179,7 +181,8 @@ impl Learner {
         match &learned {
             Learned::Final(timestamp) => cx.trace(|| Event::Final(id, *timestamp)),
             Learned::Outcome(outcome) => cx.trace(|| Event::Learned(id, outcome.clone())),
-            Learned::Tentative(_) | Learned::LockedEverywhere(_) | Learned::OwnIsLast => {}
+            Learned::Tentative(_) | Learned::LockedEverywhere(_) | Learned::OwnIsLast | Learned::Fate(..) => {
+            }
         }
         self.learned.push_back((id, learned));
     }

@@ -5,7 +5,7 @@
 
 use skein_data::limits::MAX_STEPS;
 
-pub(super) const CALL_BITS: u32 = 14;
+pub(crate) const CALL_BITS: u32 = 14;
 /// The last index, which no call of a script has. It marks the steps of a procedure, whose errors name no call.
 pub(super) const PROCEDURE_CALL: u32 = (1 << CALL_BITS) - 2;
 const _: () = assert!(MAX_STEPS < 1 << CALL_BITS);

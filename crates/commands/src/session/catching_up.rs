@@ -1,6 +1,6 @@
 //! What a pipeline does once it has fallen behind, since a write without a token that waits too long is refused.
 //!
-//! Its blocking pops then [share transactions](super::stock). And a command about the node no longer ends its neighbours'
+//! Its blocking commands then [share transactions](super::stock). And a command about the node no longer ends its neighbours'
 //! transaction. It runs after that, and the later replies wait for it.
 
 use super::Request;
@@ -30,6 +30,10 @@ impl Entry {
         if let Work::Run(plan, _) = &self.work { Some(plan) } else { None }
     }
 
+    pub fn may_block(&self) -> bool {
+        self.plan().is_some_and(|plan| plan.waiting.is_some())
+    }
+
     /// `CLIENT KILL` and `CLIENT UNBLOCK` bear on what later commands find.
     pub fn only_concerns_node(&self) -> bool {
         match &self.work {
@@ -56,7 +60,7 @@ impl Pipeline {
 
     /// Whether the running transaction is one of several blocking pops.
     pub fn runs_pops(&self) -> bool {
-        self.running > 1 && self.queue[0].plan().is_some_and(|plan| plan.waiting.is_some())
+        self.running > 1 && self.queue[0].may_block()
     }
 
     /// The next request for the blocking command at the front and its neighbours. `None` if it goes on alone, as [`Blocked`].

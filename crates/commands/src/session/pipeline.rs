@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Answer, PartialAnswer, Rejection, Warm};
+use skein_data::{Answer, Rejection, Warm};
 
 use super::Request;
 use super::blocked::{Blocked, Unanswered};
@@ -39,8 +39,6 @@ pub(super) struct Entry {
     pub size_bytes: usize,
     /// Nothing after this entry may share its transaction, because that has been tried and has failed.
     pub is_last: bool,
-    /// It has had no effect, although its transaction has.
-    pub is_withdrawn: bool,
     pub delay: Delay,
     pub stamp_us: u64,
 }
@@ -174,7 +172,6 @@ impl Pipeline {
             protocol,
             size_bytes,
             is_last: false,
-            is_withdrawn: false,
             delay: Delay::default(),
             stamp_us,
         });
@@ -319,7 +316,7 @@ impl Pipeline {
         self.window.widen_if_due(node);
         let mut combination = Combination::new(self.window.units(), !self.watches.is_empty(), node);
         for (at, entry) in self.queue.iter().enumerate() {
-            let may_block = at >= stocked && entry.plan().is_some_and(|plan| plan.waiting.is_some());
+            let may_block = at >= stocked && entry.may_block();
             // No blocked reader could get an entry that its own transaction trims.
             let hides_entries = entry.plan().is_some_and(|plan| combination.could_lose_entries_to(plan))
                 && !self.is_behind(node);
@@ -356,15 +353,14 @@ impl Pipeline {
             }
             return;
         }
+        let (answer, withdrawn) = match answer {
+            Ok(Answer::Partial(partial)) => (&Ok(partial.whole.clone()), &partial.withdrawn[..]),
+            _ => (answer, &[][..]),
+        };
         match answer {
-            Ok(Answer::Partial(partial)) => {
-                self.mark_withdrawn(entries, partial);
-                self.running = entries;
-                self.complete(&Ok(partial.whole.clone()), output);
-            }
             Ok(answer @ Answer::Committed(outputs)) if entries > 1 => {
                 self.window.on_answered(answer.size_bytes());
-                self.answer_merged(entries, outputs, output);
+                self.answer_merged(entries, outputs, withdrawn, output);
             }
             _ if entries == 1 => {
                 self.window.on_answered(0);
@@ -373,11 +369,13 @@ impl Pipeline {
             }
             Ok(answer @ Answer::Batch(answers)) => {
                 self.window.on_batch_answered(answers.len(), answer.size_bytes());
-                self.answer_batch(answers, output);
+                self.answer_batch(answers, withdrawn, output);
             }
             Ok(Answer::Rejected(Rejection::Failed { position, .. })) => {
                 self.window.on_failed();
                 match self.entry_at(*position) {
+                    // The positions of a blocking command's steps are not those that its reply expects.
+                    0 if self.queue[0].may_block() => self.queue[0].is_last = true,
                     // The first unit saw what it would have seen alone, so its failure is its answer.
                     0 => self.answer_first(answer, output),
                     failed => self.queue[failed - 1].is_last = true,
@@ -388,6 +386,8 @@ impl Pipeline {
                 let declined = self.entry_at(*position);
                 self.queue[declined.saturating_sub(1)].is_last = true;
             }
+            // So has a blocking read, and the answer does not say which.
+            Ok(Answer::Stale(_)) if self.queue[0].may_block() => self.queue[(entries - 1) / 2].is_last = true,
             // A refusal does not say which shard caused it, and the units of the other shards must not share it.
             _ => self.retry_singly(entries),
         }
@@ -436,16 +436,6 @@ impl Pipeline {
         topology.write(node, &mut entry.writer(output));
     }
 
-    /// Has the units that a shard has withdrawn be answered with a refusal, whatever their outputs.
-    fn mark_withdrawn(&mut self, entries: usize, PartialAnswer { whole, withdrawn }: &PartialAnswer) {
-        let (mut withdrawn, mut end) = (&withdrawn[..], 0);
-        for entry in self.queue.iter_mut().take(entries).filter(|entry| matches!(entry.work, Work::Run(..))) {
-            end += if matches!(whole, Answer::Batch(_)) { 1 } else { entry.steps() };
-            let own = withdrawn.partition_point(|&place| place < end);
-            (entry.is_withdrawn, withdrawn) = (own > 0, &withdrawn[own..]);
-        }
-    }
-
     /// The entry whose steps include `position` of the merged transaction.
     fn entry_at(&self, position: u32) -> usize {
         let mut end = 0;
@@ -468,24 +458,33 @@ impl Pipeline {
         format.write(answer, &mut entry.writer(output));
     }
 
-    fn answer_batch(&mut self, answers: &[Answer], output: &mut Buffer) {
+    fn answer_batch(&mut self, answers: &[Answer], withdrawn: &[u32], output: &mut Buffer) {
         let mut passed = Vec::new();
-        for answer in answers {
+        for (member, answer) in (0..).zip(answers) {
             while self.queue[0].plan().is_none() {
                 self.pop().write_or_keep(&mut passed, output);
             }
-            let answer = if self.queue[0].is_withdrawn { Err(withdrawal()) } else { Ok(answer.clone()) };
+            let answer =
+                if withdrawn.binary_search(&member).is_ok() { Err(withdrawal()) } else { Ok(answer.clone()) };
             self.answer_first(&answer, output);
         }
         self.put_back(passed, output);
     }
 
-    fn answer_merged(&mut self, entries: usize, mut outputs: Outputs, output: &mut Buffer) {
+    fn answer_merged(
+        &mut self,
+        entries: usize,
+        mut outputs: Outputs,
+        withdrawn: &[u32],
+        output: &mut Buffer,
+    ) {
         let (mut start, mut passed) = (0, Vec::new());
         for _ in 0..entries {
-            let own = take_before(&mut outputs, start + self.queue[0].steps());
-            if self.queue[0].is_withdrawn {
-                start += self.queue[0].steps();
+            let end = start + self.queue[0].steps();
+            let own = take_before(&mut outputs, end);
+            let next = withdrawn.get(withdrawn.partition_point(|&position| position < start));
+            if next.is_some_and(|&position| position < end) {
+                start = end;
                 self.answer_first(&Err(withdrawal()), output);
                 continue;
             }
@@ -500,7 +499,7 @@ impl Pipeline {
                     popped.as_ref().map_or(own, |it| it),
                     &mut entry.writer(output),
                 );
-                start += entry.steps();
+                start = end;
             } else {
                 entry.write_or_keep(&mut passed, output);
             }

@@ -39,18 +39,38 @@ fn blocking_pops_of_full_queues_share_transactions() {
     pops.into_iter().chain(others).for_each(assert_catches_up);
 }
 
-/// See `journal/bugs/blocking-pops-split-a-pipeline.md`.
+fn with_stream(entries: usize, commands: &str) -> String {
+    let adds = String::from_iter((1..=entries).map(|id| format!("XADD s {id} f v ; ")));
+    format!("{adds}XGROUP CREATE s g 0 ; XGROUP CREATE t g 0 MKSTREAM ; {commands} ; INCR n")
+}
+
 #[test]
-#[should_panic(expected = "each read takes its own rounds")]
 fn blocking_reads_of_a_full_stream_share_transactions() {
-    let [adds, reads] =
-        ["XADD s * f v ; ", "XREADGROUP GROUP g w COUNT 1 BLOCK 0 STREAMS s > ; "].map(|it| it.repeat(100));
-    let (replies, transactions) = run(500, &format!("{adds}XGROUP CREATE s g 0 ; {reads}INCR n"));
-    assert!(replies.ends_with(" :1"));
-    assert!(transactions < 40, "each read takes its own rounds");
+    let own = ["COUNT 1 BLOCK 0 STREAMS s >", "COUNT 2 BLOCK 0 STREAMS t s > >"];
+    let own = own.map(|rest| format!("XREADGROUP GROUP g w {rest}"));
+    for read in [&own[0][..], &own[1], "XREAD COUNT 1 BLOCK 0 STREAMS t s $ 7"] {
+        // A deletion makes the lag unknown.
+        for first in ["PING", "XDEL s 50"] {
+            let pipeline = with_stream(201, &format!("{first} ; {}", [read; 100].join(" ; ")));
+            let (replies, transactions) = run(500, &pipeline);
+            assert!(replies.ends_with(" :1") && replies == run(0, &pipeline).0);
+            assert!(transactions < 40, "each read takes its own rounds: {read}");
+        }
+    }
 }
 
 proptest! {
+    #[test]
+    fn catching_up_changes_no_reply_about_streams(commands in prop::collection::vec(select(&[
+        "XREADGROUP GROUP g w COUNT 1 BLOCK 0 STREAMS s >", "XREADGROUP GROUP g v COUNT 3 BLOCK 0 STREAMS s >",
+        "XREADGROUP GROUP g w COUNT 1 BLOCK 0 STREAMS t s > >", "XREADGROUP GROUP g w BLOCK 0 STREAMS s u > >",
+        "XREAD COUNT 1 BLOCK 0 STREAMS s 8", "XREAD COUNT 2 BLOCK 0 STREAMS s n 8 0", "XDEL s 9", "XTRIM s MAXLEN 6",
+        "XADD t 1-* f v", "XGROUP SETID s g 17", "INCR n", "RPUSH a 1 ; BLPOP a 0",
+    ][..]), 20..60)) {
+        let pipeline = with_stream(20, &commands.join(" ; "));
+        assert_eq!(run(500, &pipeline).0, run(0, &pipeline).0);
+    }
+
     #[test]
     fn catching_up_changes_no_reply(commands in prop::collection::vec(select(&[
         "RPUSH a 1 2 3", "RPUSH b 4 5 6 7", "LPUSH a 8", "BLPOP a b 0", "BRPOP b a 0", "BLMPOP 0 2 a b LEFT COUNT 2", "LPOP a",

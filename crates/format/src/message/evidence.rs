@@ -25,6 +25,17 @@ pub enum Evidence {
     Outcome(TxnId, Outcome),
     /// The leader of this ballot has granted the transaction its lock for this timestamp. It votes once all shards have.
     Locked(TxnId, Ballot, Timestamp, Dating, Option<Box<Offer>>),
+    /// What the sender's shard has committed about its part of a loose transaction. It needs level 3.
+    Fate(TxnId, Box<Fate>),
+}
+
+/// Whether a shard keeps its part of a [loose](skein_data::Sharing::is_loose) transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fate {
+    /// The shards that it took for healthy when it withdrew, itself included. Empty if it keeps all.
+    pub healthy: Destinations,
+    /// The shards that should answer with their own.
+    pub asks: Destinations,
 }
 
 /// A verdict that depends on the time. While it is valid, the shard that decides last may count it as a vote.
@@ -62,7 +73,7 @@ impl Evidence {
         match self {
             Self::Proposal(Proposal { ballot, .. }) | Self::Vote(Vote { ballot, .. }) => Some(*ballot),
             Self::QuorumAck(QuorumAck { ballot, .. }) | Self::Locked(_, ballot, ..) => Some(*ballot),
-            Self::Outcome(..) => None,
+            Self::Outcome(..) | Self::Fate(..) => None,
         }
     }
 }

@@ -14,7 +14,7 @@ use skein_data::Verdict;
 
 pub use self::channels::{Bookmark, Detour, Poll, Polled};
 pub use self::evidence::{
-    Dating, Decision, Destinations, Evidence, Offer, Outcome, Proposal, QuorumAck, Validity, Vote,
+    Dating, Decision, Destinations, Evidence, Fate, Offer, Outcome, Proposal, QuorumAck, Validity, Vote,
 };
 pub use self::group::{
     Ack, Append, Custody, Fitness, GroupMessage, Health, PeerState, Promise, Recover, Search, Trust,
@@ -112,9 +112,8 @@ impl Message {
             Self::Evidence(Evidence::Proposal(_)) => "proposal",
             Self::Evidence(Evidence::Vote(_) | Evidence::Locked(..)) => "vote",
             Self::Evidence(Evidence::QuorumAck(_)) => "held",
-            Self::Evidence(Evidence::Outcome(..)) | Self::Notice(Notice::Outdated(_) | Notice::Moved(..)) => {
-                "outcome"
-            }
+            Self::Evidence(Evidence::Outcome(..) | Evidence::Fate(..))
+            | Self::Notice(Notice::Outdated(_) | Notice::Moved(..)) => "outcome",
             Self::Request(Request::Part { .. }) => "part",
             Self::Request(Request::Poll(_)) | Self::Notice(Notice::Polled(_)) | Self::Detour(_) => "channels",
             Self::Request(Request::Tick(_)) => "tick",

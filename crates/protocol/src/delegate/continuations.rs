@@ -197,7 +197,7 @@ impl Delegate {
             RetryReason::Guesses(_) => unreachable!("no request has steps that guess"),
             RetryReason::OutputQuotas(quotas) => {
                 for ((_, part), output_quota_bytes) in job.parts.iter_mut().zip(quotas) {
-                    let sharing = part.sharing();
+                    let sharing = part.sharing().cloned();
                     *part = Arc::new(
                         Part { output_quota_bytes: Some(output_quota_bytes), ..Part::clone(part) }.into(),
                     );

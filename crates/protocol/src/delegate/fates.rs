@@ -1,26 +1,22 @@
-//! A [loose](skein_data::Sharing::Loose) transaction is answered once it is decided, and each shard has said whether it keeps its part.
+//! A [loose](skein_data::Sharing::is_loose) transaction is answered once it is decided, and each shard has told its fate.
 
-use skein_data::{Answer, Part, ShardId, Verdict};
+use skein_data::{Answer, ShardId};
 
 use super::{Attempt, Delegate};
-use crate::TxnId;
 use crate::context::Context;
+use crate::{Fate, TxnId};
 
 impl Attempt {
     /// Whether it is decided, and has yet to hear the fate of its part for `shard`.
     pub(super) fn awaits_fate(&self, shard: ShardId) -> bool {
-        let at = self.job.shards().position(|other| other == shard);
-        self.decision.is_some() && at.is_some_and(|at| self.replies.get(at).is_none_or(Option::is_none))
+        self.decision.is_some() && !self.fates.contains_key(&shard)
     }
 }
 
 impl Delegate {
-    /// Any `fate` but a yes says that the part is withdrawn.
-    pub(super) fn on_fate(&mut self, id: TxnId, shard: ShardId, fate: Verdict, cx: &mut Context) {
-        let Some(Attempt { job, replies, .. }) = self.attempt_mut(id, cx) else { return };
-        let Some(at) = job.shards().position(|other| other == shard) else { return };
-        replies.resize(job.parts.len(), None);
-        replies[at].get_or_insert(fate);
+    pub fn on_fate(&mut self, id: TxnId, shard: ShardId, fate: Fate, cx: &mut Context) {
+        let Some(attempt) = self.attempt_mut(id, cx) else { return };
+        attempt.fates.entry(shard).or_insert(fate.healthy);
         self.conclude_loose(id, cx);
     }
 
@@ -28,11 +24,15 @@ impl Delegate {
         let Some(attempt) = self.attempt_mut(id, cx) else { return };
         let has_all = !attempt.job.shards().any(|shard| attempt.awaits_fate(shard));
         let Some(decision) = attempt.decision.take_if(|_| has_all) else { return };
-        let parts = attempt.job.parts.iter().zip(&attempt.replies);
-        let withdrawn =
-            parts.filter(|(_, fate)| fate.as_ref().is_some_and(|it| !matches!(it, Verdict::Yes(_))));
-        let answer =
-            Answer::of(&decision.verdicts).without(withdrawn.map(|((_, part), _)| -> &Part { part }));
+        let mut dropped = Vec::new();
+        if attempt.fates.values().any(|healthy| !healthy.is_empty()) {
+            for (_, part) in &attempt.job.parts {
+                let mut sharing = part.sharing().expect("it is loose").clone();
+                sharing.fates.clone_from(&attempt.fates);
+                dropped.extend(part.steps.iter().filter(|step| sharing.drops(step) == Some(true)));
+            }
+        }
+        let answer = Answer::of(&decision.verdicts).without(dropped.into_iter());
         self.conclude_decided(id, &decision, answer, cx);
     }
 }

@@ -42,8 +42,8 @@ use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::routing::Directory;
 use crate::time::{Backoff, most_urgent};
 use crate::{
-    Decision, Effect, Mark, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request, Ticket, TimeLimit,
-    TxnId, WaitReason,
+    Decision, Destinations, Effect, Mark, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request,
+    Ticket, TimeLimit, TxnId, WaitReason,
 };
 
 /// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
@@ -157,8 +157,9 @@ struct Attempt {
     /// The sizes of verdicts that another attempt must announce, by shard.
     large_replies: Vec<(ShardId, u32)>,
     /// For a read of several shards, the verdict of each part whose shard has replied. Empty until any has.
-    /// A loose transaction has its [`fates`] here.
     replies: Vec<Option<Verdict>>,
+    /// The [`fates`] that the shards of a loose transaction have told.
+    fates: BTreeMap<ShardId, Destinations>,
     /// Set while a loose transaction waits only for those.
     decision: Option<Arc<Decision>>,
     /// The read is known to be decided, so a reply that is long overdue was lost.
@@ -346,6 +347,7 @@ impl Attempt {
             too_large_for: None,
             large_replies: Vec::new(),
             replies: Vec::new(),
+            fates: BTreeMap::new(),
             decision: None,
             is_decided: false,
         })

@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
-use skein_data::{Answer, KeySource, Part, Sharing, SlotRange, Transaction};
+use skein_data::{Answer, KeySource, Part, SlotRange, Transaction};
 
 use super::continuations::Requester;
 use super::{Delegate, Job};
 use crate::context::Context;
+use crate::prepared::{share, unit_starts};
 use crate::{Event, Mark, PreparedPart, TxnId};
 
 impl Delegate {
@@ -85,15 +86,14 @@ impl Delegate {
         transaction.fail_if_two_clocks(&cx.settings.slots);
         let parts = transaction.split(&cx.settings.slots);
         let (is_sparse, is_urgent) = (job.footprint.is_sparse, job.is_urgent());
-        // The move may have parted the keys of a unit.
-        let sharing = job.parts[0].1.sharing().filter(|_| parts.len() > 1).and(Some(Sharing::Tied));
+        let starts = unit_starts(&job.parts);
         let prepare = |part| {
             let mut part = PreparedPart::from(part);
-            part.set_sharing(sharing);
             (part.is_sparse, part.is_urgent) = (is_sparse, is_urgent);
             Arc::new(part)
         };
         job.parts = parts.into_iter().map(|(shard, part)| (shard, prepare(part))).collect();
+        share(&mut job.parts, || starts);
         self.recount(&mut job);
         job.misses = 0;
         self.resume(job);

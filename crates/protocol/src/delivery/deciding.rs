@@ -18,7 +18,7 @@
 use std::sync::Arc;
 
 use skein_data::script::seen_keys;
-use skein_data::{Applied, Claim, Key, Map, Timestamp, TokenWindow, Verdict, View, run_within};
+use skein_data::{Applied, Claim, Key, Map, Sharing, Timestamp, TokenWindow, Verdict, View, run_within};
 
 use super::certify::Run;
 use super::flow::PartCosts;
@@ -172,6 +172,13 @@ impl Scheduler {
         let others = old.others.as_ref().expect("a decider is told the other parts");
         let mut parts = self.rerun(&program, Rerunning::Last(window.time(), &others.records), store, env)?;
         let own = parts.iter().position(|(shard, _)| *shard == env.cx.me.shard).ok_or(NoRerun::Impossible)?;
+        // The other shards rely on the spans of the old run.
+        if let Some(sharing) = old.sharing().filter(|sharing| sharing.is_loose()) {
+            let all = Vec::from_iter(parts.iter().map(|(shard, part)| (*shard, part)));
+            if Sharing::of(&all, &Vec::from_iter(sharing.starts()))[own] != *sharing {
+                return Err(NoRerun::Impossible);
+            }
+        }
         let (_, fresh) = parts.remove(own);
         let is_same = others.are(parts) && !fresh.is_cross_shard_read;
         is_same.then(|| Arc::new(old.with_steps_of(fresh))).ok_or(NoRerun::Impossible)

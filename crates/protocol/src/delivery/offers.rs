@@ -29,7 +29,8 @@ impl Scheduler {
             && part.others_replies_bytes() == 0
             && self.objection_to_vote(id, &run, env).is_none();
         let for_ms = run.true_until_ms.checked_sub(now_ms)?.try_into().unwrap_or(u16::MAX);
-        (shows_no_time && is_small).then(|| {
+        // A successor may abandon a loose part without a logged vote.
+        (shows_no_time && is_small && !part.is_loose()).then(|| {
             env.cx.mark(Mark::Offered);
             env.cx.trace(|| Event::Offered(id, now_ms));
             Offer { verdict: run.verdict, validity: Validity { after, for_ms } }

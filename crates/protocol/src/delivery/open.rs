@@ -38,6 +38,15 @@ pub(super) struct Open {
     pub dating: Option<Box<DatingRecord>>,
     /// This leader's last [offer](super::offers), and the timestamp that it was for.
     pub offer: Option<Box<(Timestamp, Offer)>>,
+    /// Only a loose transaction's vote is logged; see [`withdrawing`](super::withdrawing).
+    pub logged_vote: Option<Box<LoggedVote>>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct LoggedVote {
+    pub verdict: Verdict,
+    /// Its block, unless an earlier leader has logged it.
+    pub index: Option<Index>,
 }
 
 /// The run that a vote came from; see [`kept_run`](super::kept_run).
@@ -56,6 +65,7 @@ pub(super) struct Timers {
     /// When it was last voted on, or else opened.
     pub progress_us: u64,
     pub next_query: Backoff,
+    pub fates_queried_us: u64,
 }
 
 /// How far the [dating](super::dating) of a transaction has come.
@@ -151,7 +161,13 @@ impl Open {
         cx: &Context,
     ) -> Box<Self> {
         let (now_us, next_query) = (cx.now_us, Backoff::new(cx.now_us, cx.timing.retry_us));
-        let timers = Timers { opened_us: now_us, counted_us: now_us, progress_us: now_us, next_query };
+        let timers = Timers {
+            opened_us: now_us,
+            counted_us: now_us,
+            progress_us: now_us,
+            next_query,
+            fates_queried_us: now_us,
+        };
         let (program, awaits_others, limit, withholds_summary, withheld, dating) = Default::default();
         Box::new(Self {
             progress,
@@ -167,6 +183,7 @@ impl Open {
             kept_run: None,
             dating,
             offer: None,
+            logged_vote: None,
             votes_last: false,
         })
     }
@@ -187,6 +204,10 @@ impl Open {
             Phase::Refused => Some(Outcome::Refused),
             _ => None,
         }
+    }
+
+    pub fn logged_vote(&self) -> &LoggedVote {
+        self.logged_vote.as_ref().expect("its vote has been logged")
     }
 
     pub fn dating(&self) -> DatingRecord {

@@ -132,7 +132,8 @@ impl Scheduler {
             self.query_status(id, env);
         }
         to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, env));
-        to_withdraw.into_iter().for_each(|id| self.withdraw(id, env));
+        to_withdraw.into_iter().for_each(|id| self.withdraw(id, None, env));
+        self.query_fates(env);
     }
 
     pub(super) fn has_record(&self, id: TxnId, env: &Env) -> bool {
@@ -144,7 +145,7 @@ impl Scheduler {
         let open = self.open.get(&id);
         let mut may_send = |bytes, cx: &Context| to == cx.me || self.throttle.may_resend(bytes, cx);
         let (outcome, ended) = match self.ending.get(&id) {
-            Some(Ending::Proven(outcome)) => (Some(outcome.clone()), None),
+            Some(Ending::Proven(outcome) | Ending::Loose(outcome)) => (Some(outcome.clone()), None),
             Some(Ending::OnCommit(_)) => (None, None),
             None => (open.and_then(Open::outcome), env.txn_table.ended.get(id)),
         };

@@ -2,95 +2,164 @@
 //!
 //! The units of a pipeline share a transaction only to keep their order. So a leader votes on one only once its timestamp is final, and
 //! until then can [abandon](super::abandoning) it. If another shard fails after that vote, and the transaction is
-//! [loose](skein_data::Sharing::Loose), the leader **withdraws** its part: it logs that the part will change nothing, and releases its
-//! keys once that has committed. The part's units are refused, and those that remain still take effect at one instant.
+//! [loose](skein_data::Sharing::is_loose), the leader **withdraws**: it logs its **fate**, which names the shards that it takes for
+//! healthy. The units that need only shards which have all said so of each other are dropped from the part, and their keys are released.
+//! They are refused, and the rest still takes effect at one instant.
 //!
-//! - The vote stays, and is logged, because it may have counted. So all shards still reach the same decision.
-//! - Only the leader that has proposed a part withdraws it, and only before it knows the outcome. A successor cannot tell whether its
-//!   predecessor has delivered the part in memory.
-//! - So the delegate needs each part's **fate** as well as the decision. It gets that as a read's reply, once no leader can change it.
+//! - The vote stays, because it may have counted. So all shards still reach the same decision.
+//! - A vote is logged, and is cast only once that has committed. So a new leader either knows it, or may abandon the transaction.
+//! - A delivery without a withdrawal keeps the whole part. It counts only once it has committed, so a new leader may withdraw too.
+//! - A fate is told only once it has committed. The delegate needs all fates, and a leader that has withdrawn needs those of its spans.
 
 use std::sync::Arc;
 
-use skein_data::Verdict;
-use skein_multicast::Step;
+use skein_data::{Part, ShardId, Sharing, Timestamp, Verdict};
 
-use super::{Entry, Env, Open, Owner, Scheduler};
-use crate::{Evidence, Index, Outcome, PreparedPart, TxnId};
+use super::open::LoggedVote;
+use super::{Entry, Env, Open, Scheduler};
+use crate::context::Context;
+use crate::routing::Directory;
+use crate::{Destinations, Evidence, Fate, NodeId, Outcome, TxnId};
 
 impl Open {
+    /// Its fate, if it has withdrawn.
+    pub(super) fn withdrawal(&self) -> Option<&Destinations> {
+        self.part.sharing()?.fates.get(&self.proposed.timestamp.shard)
+    }
+
     pub(super) fn may_be_withdrawn(&self) -> bool {
-        self.part.is_loose()
-            && !self.progress.is_inherited()
-            && self.progress.is_undecided()
-            && self.progress.vote().is_some()
+        self.logged_vote.is_some() && self.progress.is_undecided() && self.withdrawal().is_none()
+    }
+
+    /// Whether it has withdrawn, and does not know yet what that leaves.
+    fn awaits_fates(&self) -> bool {
+        let is_unknown = |sharing: &Sharing| self.part.steps.iter().any(|step| sharing.drops(step).is_none());
+        self.withdrawal().is_some() && self.part.sharing().is_some_and(is_unknown)
     }
 }
 
 impl Scheduler {
-    pub(super) fn withdraw(&mut self, id: TxnId, env: &mut Env) {
-        if self.withdrawals.contains_key(&id) || env.group.is_log_full(env.cx) {
+    /// Logs the vote on a loose transaction, which is woken to cast it once that has committed.
+    pub(super) fn log_vote(&mut self, id: TxnId, timestamp: Timestamp, verdict: Verdict, env: &mut Env) {
+        let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
+        let index = env.log(Entry::Vote(id, verdict.clone().into()));
+        env.group.hurry();
+        open.logged_vote = Some(Box::new(LoggedVote { verdict, index: Some(index) }));
+        open.timers.progress_us = env.cx.now_us;
+        self.conflicts.mark_voted(open.lock, timestamp.counter);
+        self.dated.push_back((index, id));
+    }
+
+    /// It takes for healthy the shards that are neither suspected nor `failed`.
+    pub(super) fn withdraw(&mut self, id: TxnId, failed: Option<ShardId>, env: &mut Env) {
+        let mut healthy = self.open[&id].proposed.destinations.clone();
+        let answers = |shard| Some(shard) != failed && env.directory.suspected_us(shard, env.cx).is_none();
+        healthy.retain(|&mut shard| shard == env.cx.me.shard || answers(shard));
+        self.log_fate(id, env.cx.me.shard, healthy, env);
+    }
+
+    /// The leaders that may be waiting for a vote which this one cannot cast without its followers.
+    pub fn leaders_awaiting_votes(&self, directory: &Directory, cx: &mut Context) -> Vec<NodeId> {
+        let loose = self.open.values().filter(|open| open.part.is_loose()).inspect(|_| cx.count_steps(1));
+        loose.flat_map(Open::others).map(|shard| directory.leader(shard)).collect()
+    }
+
+    /// The leader of `shard` still answers, but has lost its followers.
+    pub fn on_no_majority(&mut self, shard: ShardId, env: &mut Env) {
+        let is_stuck = |open: &Open| {
+            open.may_be_withdrawn()
+                && open.others().any(|other| other == shard)
+                && env.cx.now_us - open.timers.opened_us > env.cx.timing.retry_us
+        };
+        let stuck = Vec::from_iter(self.open.iter().filter(|(_, open)| is_stuck(open)).map(|(&id, _)| id));
+        stuck.into_iter().for_each(|id| self.withdraw(id, Some(shard), env));
+    }
+
+    /// Logs the part without the steps that the fate of `shard` drops.
+    fn log_fate(&mut self, id: TxnId, shard: ShardId, healthy: Destinations, env: &mut Env) {
+        let open = self.open.get_mut(&id).expect("only an open transaction is withdrawn");
+        let is_news = |sharing: &&Sharing| !sharing.fates.contains_key(&shard);
+        let Some(mut sharing) = open.part.sharing().filter(is_news).cloned() else { return };
+        if open.progress.is_ending() || env.group.is_log_full(env.cx) {
             return;
         }
-        let open = self.open.get_mut(&id).expect("only an open transaction is withdrawn");
-        let verdict = open.progress.vote().expect("one without a vote is abandoned").verdict.clone();
-        open.proposed.part = PreparedPart::withdrawn(verdict).packed().clone();
-        let index = env.log(Entry::Amend(id, open.proposed.part.clone()));
+        sharing.fates.insert(shard, healthy);
+        let mut rest = Part::clone(&open.part);
+        rest.steps
+            .retain(|step| open.logged_vote().verdict.allows(step) && sharing.drops(step) != Some(true));
+        let mut rest = open.part.with_steps_of(rest);
+        rest.set_sharing(Some(sharing));
+        let index = env.log(Entry::Amend(id, rest.packed().with_vote(&open.logged_vote().verdict)));
         env.group.hurry();
+        (open.proposed.part, open.kept_run) = (rest.packed().clone(), None);
+        open.part = Arc::new(rest);
         self.withdrawals.insert(id, index);
         self.dated.push_back((index, id));
-        self.tell_fate(id, env);
     }
 
-    /// Takes the next step of a transaction whose withdrawal is in the log up to `index`.
-    pub(super) fn step_withdrawn(&mut self, id: TxnId, index: Index, env: &mut Env) {
-        if index > env.group.commit() {
-            return;
-        }
+    /// Acts on a withdrawal, once that has committed. Returns whether the transaction may take its next step.
+    pub(super) fn step_withdrawn(&mut self, id: TxnId, env: &mut Env) -> bool {
+        let Some(&index) = self.withdrawals.get(&id) else { return true };
         let open = self.open.get_mut(&id).expect("only an open transaction takes a step");
-        if open.part.withdrawn_vote().is_none() {
-            let floor = self.conflicts.floor(open.lock);
-            self.conflicts.leave(open.lock, &mut self.overlay);
-            open.lock =
-                self.conflicts.enter(Owner::Transaction(id), Vec::new(), floor, false, &mut self.overlay);
-            (open.part, open.kept_run) = (Arc::new((&open.proposed.part).into()), None);
+        if index > env.group.commit() || open.progress.is_ending() {
+            return false;
         }
-        match open.progress.next_step() {
-            Step::Wait | Step::AwaitOutcome => {}
-            Step::Vote(timestamp) => {
-                let verdict = open.part.withdrawn_vote().expect("it has been withdrawn").clone();
-                let vote = open.cast_vote(id, timestamp, verdict, &self.leader, env.cx);
-                self.publish_grant(id, timestamp, Evidence::Vote(vote), env);
+        let claims = open.part.claims_by(|key| Some(self.overlay.row(key)));
+        open.lock = self.conflicts.narrow(open.lock, claims, &mut self.overlay);
+        let must_wait = open.awaits_fates() && matches!(open.outcome(), Some(Outcome::Decided(_)));
+        self.tell_fate(id, &self.open[&id].proposed.destinations.clone(), true, env);
+        !must_wait
+    }
+
+    /// Asks again for the fates that withdrawn parts wait for. A shard that has been removed has kept its part.
+    pub(super) fn query_fates(&mut self, env: &mut Env) {
+        env.cx.count_steps(self.withdrawals.len());
+        for id in Vec::from_iter(self.withdrawals.keys().copied()) {
+            let Some(open) = self.open.get_mut(&id) else { continue };
+            if env.cx.now_us < open.timers.fates_queried_us + env.cx.timing.failover_us() {
+                continue;
             }
-            Step::Deliver(_, decision) => {
-                let (entry, outcome) =
-                    (Entry::Skip(id, decision.clone()), Outcome::Decided(decision.clone()));
-                self.discard(id, entry, outcome, env);
+            open.timers.fates_queried_us = env.cx.now_us;
+            if open.awaits_fates() {
+                let (removed, others): (Vec<_>, Vec<_>) =
+                    open.others().partition(|&it| env.cx.is_removed(it));
+                removed.into_iter().for_each(|shard| self.log_fate(id, shard, Destinations::new(), env));
+                self.tell_fate(id, &others, true, env);
             }
-            Step::Discard => self.discard(id, Entry::Abandon(id), Outcome::Refused, env),
         }
     }
 
-    /// Tells the delegate of a loose transaction whether this shard keeps its part, unless that is still open.
-    pub(super) fn tell_fate(&mut self, id: TxnId, env: &mut Env) {
-        let (is_kept, needs) = if let Some(&index) = self.withdrawals.get(&id) {
-            (false, index)
-        } else if let Some(open) = self.open.get(&id) {
-            if open.outcome().is_none() && !open.progress.is_inherited() {
-                return;
-            }
-            // If the proposal is lost, a successor makes its own, and may withdraw that.
-            (true, open.index())
-        } else if let Some(ended) = env.txn_table.ended.get(id) {
-            (!ended.is_withdrawn(), 0)
-        } else if let Some(&(index, _)) =
-            self.ending_in_order.back().filter(|_| self.ending.contains_key(&id))
-        {
-            (true, index)
-        } else {
+    pub(super) fn on_fate(&mut self, id: TxnId, shard: ShardId, fate: &Fate, env: &mut Env) {
+        if shard == env.cx.me.shard {
             return;
-        };
-        let fate = if is_kept { Verdict::Yes(Vec::new()) } else { Verdict::Moved };
-        self.reads.answer_once_committed(id, fate, needs, env);
+        }
+        if fate.asks.contains(&env.cx.me.shard) {
+            // Only a shard that has lost commits lacks a transaction with a final timestamp.
+            if !self.has_record(id, env) {
+                self.on_status_query(env.directory.leader(shard), id, env);
+            }
+            self.tell_fate(id, &[shard], false, env);
+        }
+        if self.open.get(&id).is_some_and(Open::awaits_fates) {
+            self.log_fate(id, shard, fate.healthy.clone(), env);
+        }
+    }
+
+    /// Tells the delegate of a loose transaction and the leaders of `shards` this shard's fate, if no leader can change that.
+    pub(super) fn tell_fate(&mut self, id: TxnId, shards: &[ShardId], may_ask: bool, env: &mut Env) {
+        let mut fate = Fate::default();
+        if let Some(open) = self.open.get(&id) {
+            let is_committed = |_: &_| self.withdrawals[&id] <= env.group.commit();
+            let Some(healthy) = open.withdrawal().filter(is_committed) else { return };
+            fate.healthy.clone_from(healthy);
+            if may_ask && open.awaits_fates() {
+                fate.asks.clone_from(healthy);
+            }
+        } else if let Some(ended) = env.txn_table.ended.get(id) {
+            fate.healthy = ended.fate();
+        } else if shards.is_empty() || self.ending.contains_key(&id) || !env.txn_table.is_released(id) {
+            return;
+        }
+        env.publish(&env.audience(id, shards), Evidence::Fate(id, fate.into()));
     }
 }

@@ -139,7 +139,9 @@ impl Replica {
         let cx = &mut self.cx;
         match notice {
             Notice::NoMajority if from == self.directory.leader(from.shard) => {
-                self.delegate.on_no_majority(from.shard, &self.directory, cx)
+                self.delegate.on_no_majority(from.shard, &self.directory, cx);
+                let env = &mut env_of!(self);
+                self.scheduler.iter_mut().for_each(|scheduler| scheduler.on_no_majority(from.shard, env));
             }
             Notice::NoMajority => {}
             Notice::ShardFull => self.directory.hear_full(from.shard, cx),
@@ -360,8 +362,10 @@ impl Replica {
                     warmed -= 1;
                     let (id, learned) = env.learner.poll().expect("it was just warmed");
                     scheduler.iter_mut().for_each(|scheduler| scheduler.on_learned(id, &learned, &mut env));
-                    if let Learned::Outcome(outcome) = learned {
-                        delegate.on_outcome(id, &outcome, env.cx);
+                    match learned {
+                        Learned::Outcome(outcome) => delegate.on_outcome(id, &outcome, env.cx),
+                        Learned::Fate(shard, fate) => delegate.on_fate(id, shard, *fate, env.cx),
+                        _ => {}
                     }
                 }
                 if !scheduler.as_mut().is_some_and(|scheduler| scheduler.run(store, &mut env)) {
@@ -426,7 +430,9 @@ impl Replica {
         if let Some(scheduler) = &self.scheduler
             && group.leader().must_report_no_majority(cx)
         {
-            for delegate in scheduler.readers(cx) {
+            let mut waiting = scheduler.readers(cx);
+            waiting.extend(scheduler.leaders_awaiting_votes(directory, cx));
+            for delegate in waiting {
                 cx.send(delegate, Notice::NoMajority);
             }
         }

@@ -22,7 +22,11 @@ pub(super) struct Faults {
 }
 
 pub(super) fn draw_world(rng: &mut Rng) -> World {
-    let mut settings = Settings::new(SlotMap::even(rng.pick(&[1, 2, 3])), 3);
+    draw_world_of(&[1, 2, 3], rng)
+}
+
+pub(super) fn draw_world_of(shards: &[u16], rng: &mut Rng) -> World {
+    let mut settings = Settings::new(SlotMap::even(rng.pick(shards)), 3);
     settings.run_scripts = Some(skein_commands::script::rerun);
     let delay_us = rng.pick(&[2_000, 5_000, 10_000]);
     let conditions = Conditions { jitter_us: delay_us / 4, disk_us: 1_000, ..Conditions::exact(delay_us) };
@@ -51,6 +55,25 @@ impl Faults {
             Fault::StallShard => {
                 world.replicas_of(node.shard).for_each(|it| world.stall(it, Device::Log, for_us))
             }
+        }
+    }
+
+    /// A shard fails for all others or for one, for longer than a failover takes. Another's leader may crash meanwhile.
+    pub fn inject_outage(&mut self, rng: &mut Rng, world: &mut World) {
+        let ([node, other], for_us) = ([(); 2].map(|()| any_node(rng, world)), 500_000 + rng.up_to(500_000));
+        let (is_cut, has_survivor) = (other.shard != node.shard && rng.percent(20), rng.percent(20));
+        world.trace(node, Topic::Fault, || format!("an outage of its shard for {for_us} us"));
+        for replica in world.replicas_of(node.shard).filter(|&it| !has_survivor || it != node) {
+            match is_cut {
+                true => world.replicas_of(other.shard).for_each(|to| world.cut(replica, to, for_us)),
+                false => world.pause(replica, for_us),
+            }
+        }
+        if let Some(leader) =
+            world.leader(other.shard).filter(|_| self.restarts.is_empty() && rng.percent(40))
+        {
+            world.crash(leader, 50);
+            self.restarts.push((world.now_us() + for_us / 2, leader));
         }
     }
 

@@ -30,6 +30,9 @@ use crate::world::World;
 /// Connections move their bytes, and frontends take their turns, this often.
 const TICK_US: u64 = 2_000;
 
+/// In the session runs from this seed on, whole shards fail while pipelines share their transactions.
+pub const FIRST_OUTAGE_SEED: u64 = 1_000_000_000;
+
 type SharedTcp = Rc<RefCell<Tcp>>;
 
 /// Names one client's connection.

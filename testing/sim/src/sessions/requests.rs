@@ -9,7 +9,7 @@ use crate::rng::Rng;
 const DIGITS: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Kind {
+pub(super) enum Kind {
     Append,
     Read,
     Block,
@@ -28,6 +28,38 @@ enum Kind {
     Padding,
 }
 
+impl Kind {
+    pub const ANY: &[Self] = {
+        use Kind::*;
+        &[
+            Append,
+            Append,
+            Append,
+            Read,
+            Read,
+            Block,
+            ReadingBlock,
+            BlockWithToken,
+            DeclinedBlock,
+            WatchedBlock,
+            Script,
+            Script,
+            SlowScript,
+            FailingScript,
+        ]
+    };
+
+    /// Those that are merged, those that form batches, and scripts.
+    pub const SHARING: [&[Self]; 3] = {
+        use Kind::*;
+        [
+            &[Append, Append, Read, Block, ReadingBlock],
+            &[Append, Append, ReadingBlock, BlockWithToken, DeclinedBlock],
+            &[Script],
+        ]
+    };
+}
+
 /// One [`Operation`], as its client sends it.
 #[derive(Debug)]
 pub(super) struct Request {
@@ -43,27 +75,11 @@ impl Request {
         rng: &mut Rng,
         number: usize,
         keys: &mut Vec<usize>,
-        (is_async, padding_percent): (bool, u64),
+        (kinds, is_async, padding_percent): (&[Kind], bool, u64),
         now_us: u64,
     ) -> (Self, String) {
         use Kind::*;
-        let kinds = [
-            Append,
-            Append,
-            Append,
-            Read,
-            Read,
-            Block,
-            ReadingBlock,
-            BlockWithToken,
-            DeclinedBlock,
-            WatchedBlock,
-            Script,
-            Script,
-            SlowScript,
-            FailingScript,
-        ];
-        let kind = match rng.pick(&kinds) {
+        let kind = match rng.pick(kinds) {
             _ if rng.percent(padding_percent) => Padding,
             WatchedBlock if is_async => Block,
             SlowScript if rng.percent(80) => Script,

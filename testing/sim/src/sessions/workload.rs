@@ -3,9 +3,9 @@
 use skein_protocol::NodeId;
 
 use super::audit::{self, Operation, Outcome};
-use super::faults::{Faults, any_node, draw_world};
-use super::requests::{self, Request};
-use super::{Connection, Leaving, Sessions};
+use super::faults::{Faults, any_node, draw_world, draw_world_of};
+use super::requests::{self, Kind, Request};
+use super::{Connection, FIRST_OUTAGE_SEED, Leaving, Sessions};
 use crate::check::{CheckResult, Invariant, Violation, ensure};
 use crate::rng::Rng;
 use crate::world::{Topic, World};
@@ -45,6 +45,7 @@ pub(crate) struct Workload {
     sessions: Sessions,
     /// With 0, no direct client that stays may be refused for its age.
     fault_percent: u64,
+    has_outages: bool,
     clients: Vec<Client>,
     history: Vec<Operation>,
     faults: Faults,
@@ -53,16 +54,21 @@ pub(crate) struct Workload {
 impl Workload {
     pub fn draw(seed: u64) -> (World, Self) {
         let mut rng = Rng::new(seed);
-        let (world, fault_percent) = (draw_world(&mut rng), rng.pick(&[0, 2, 2, 5]));
+        let has_outages = seed >= FIRST_OUTAGE_SEED;
+        let (world, fault_percent) = match has_outages {
+            true => (draw_world_of(&[3, 4], &mut rng), 7),
+            false => (draw_world(&mut rng), rng.pick(&[0, 2, 2, 5])),
+        };
         let (sessions, clients, history, faults) = Default::default();
-        (world, Self { rng, sessions, fault_percent, clients, history, faults })
+        (world, Self { rng, sessions, fault_percent, has_outages, clients, history, faults })
     }
 
     pub fn play(mut self, world: &mut World) -> CheckResult {
         self.sessions.run(world, SECOND_US)?;
         for _ in 0..STEPS {
             if self.rng.percent(self.fault_percent) {
-                self.faults.inject(&mut self.rng, world);
+                let inject = if self.has_outages { Faults::inject_outage } else { Faults::inject };
+                inject(&mut self.faults, &mut self.rng, world);
             }
             let present =
                 Vec::from_iter((0..self.clients.len()).filter(|&at| self.is_present(&self.clients[at])));
@@ -86,6 +92,11 @@ impl Workload {
             );
         }
         audit::check(&self.history, &logs)
+    }
+
+    /// With few keys, hardly any unit of a pipeline could be withdrawn without the others.
+    fn keys(&self) -> usize {
+        if self.has_outages { 10 * KEYS } else { KEYS }
     }
 
     fn step(&mut self, world: &mut World) -> CheckResult {
@@ -126,7 +137,7 @@ impl Workload {
 
     /// A client that waits may give up, and seldom sends more.
     fn act(&mut self, world: &mut World, at: usize) {
-        let is_waiting = self.is_waiting(&self.clients[at]);
+        let (is_waiting, all_keys) = (self.is_waiting(&self.clients[at]), self.keys());
         let (client, now_us) = (&mut self.clients[at], world.now_us());
         let connection = client.connection;
         if is_waiting && self.rng.percent(4) {
@@ -141,13 +152,14 @@ impl Workload {
         } else if self.rng.percent(if is_waiting { 3 } else { 60 }) {
             let most = if client.is_async { 8 } else { self.rng.pick(&[0, 3, 20, 200]) };
             let padding_percent = self.rng.pick(&[0, 0, 10]);
+            let kinds = if self.has_outages { self.rng.pick(&Kind::SHARING) } else { Kind::ANY };
             for _ in 0..=self.rng.up_to(most) {
-                let mut keys = vec![self.rng.index(KEYS), self.rng.index(KEYS)];
+                let mut keys = vec![self.rng.index(all_keys), self.rng.index(all_keys)];
                 let (request, text) = Request::draw(
                     &mut self.rng,
                     self.history.len(),
                     &mut keys,
-                    (client.is_async, padding_percent),
+                    (kinds, client.is_async, padding_percent),
                     now_us,
                 );
                 world.trace(client.node, Topic::Client, || {
@@ -189,7 +201,7 @@ impl Workload {
             {
                 let node = any_node(&mut self.rng, world);
                 let connection = *reader.insert(self.sessions.connect(world, node));
-                self.sessions.send(connection, &requests::read_all(KEYS));
+                self.sessions.send(connection, &requests::read_all(self.keys()));
             }
         }
         Err(Violation {

@@ -245,6 +245,8 @@ fn blocks(blocks: &[Block]) -> String {
             Entry::Date(id, _) => format!("date {id:?}"),
             Entry::Abandon(id) => format!("abandon {id:?}"),
             Entry::Skip(id, _) => format!("skip {id:?}"),
+            Entry::Vote(id, _) => format!("vote on {id:?}"),
+            Entry::Withdrawn(_) => "withdrawn".into(),
             Entry::Published(_) => "published".into(),
             Entry::Slots(_) => "slots".into(),
             Entry::Tick { clock, .. } => format!("tick {clock}"),

@@ -1,6 +1,7 @@
 //! Pipelined commands share a transaction while one of their shards fails. The keys `b`, `c` and `a` lie on shards 0, 1 and 2.
 
-use skein_sim::sessions::{Connection, Sessions};
+use skein_sim::sessions::{Connection, FIRST_OUTAGE_SEED, Sessions};
+use skein_sim::world::Device;
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
@@ -82,7 +83,7 @@ impl Stage {
 }
 
 fn moments_ms() -> impl Iterator<Item = u64> {
-    (0..7 * LINK_MS).step_by(LINK_MS as usize)
+    (0..11 * LINK_MS).step_by(LINK_MS as usize)
 }
 
 #[test]
@@ -100,7 +101,7 @@ fn a_failed_shard_locks_no_key_of_a_healthy_one() -> TestResult {
             ensure(meanwhile[0] <= counts[0] && meanwhile[1] <= counts[2], (ago_ms, meanwhile, &counts))?;
             was_partial |= counts[..2] == [":0", ":1"];
         }
-        ensure(was_partial == (failing.len() == 3), (failing, delegate))?;
+        ensure(was_partial, (failing, delegate))?;
     }
     Ok(())
 }
@@ -144,14 +145,115 @@ fn a_withdrawal_that_is_lost_with_its_leader_counts_for_nothing() -> TestResult 
     Ok(())
 }
 
-/// An open bug: `journal/bugs/pipelined-neighbour-locks-a-healthy-key.md`.
-#[test]
-#[should_panic(expected = "a healthy key is locked")]
-fn nor_does_it_beside_a_write_of_several_shards() {
-    for ago_ms in moments_ms() {
-        let mut stage = Stage::sending("s1b", "INCR b\r\nMSET a 1 c 1\r\n", ago_ms).unwrap();
-        stage.pause(&FAILING, 2_000).and_then(|()| stage.run(1_000)).and_then(|()| stage.count("b")).unwrap();
+const ADD_TO_EACH: &str = "EVAL \"for _, key in ipairs(KEYS) do redis.call('INCR', key) end return 1\"";
+
+/// Each has one reply that is no status, and adds 1 to each of the keys.
+const UNITS: [fn(&[&str]) -> String; 3] = [
+    |keys| format!("MULTI\r\n{}EXEC\r\n", increments(keys)),
+    |keys| format!("MULTI\r\nONCE {} SENT 1000\r\n{}EXEC\r\n", keys[0], increments(keys)),
+    |keys| format!("{ADD_TO_EACH} {} {}\r\n", keys.len(), keys.join(" ")),
+];
+
+fn increments(keys: &[&str]) -> String {
+    keys.iter().map(|key| format!("INCR {key}\r\n")).collect()
+}
+
+/// The first three need no key that is in doubt. The fourth needs the failing shard, and the fifth one of its keys.
+const MIXED: [&[&str]; 5] = [&["{b}1"], &["{b}2", "{c}2"], &["{c}3"], &["{c}4", "{a}4"], &["{b}5", "{c}4"]];
+
+impl Stage {
+    fn mixed(delegate: &str, unit: fn(&[&str]) -> String, ago_ms: u64) -> TestResult<Self> {
+        Self::sending(delegate, &MIXED.map(unit).concat(), ago_ms)
     }
+
+    fn count_all(&mut self, units: &[&[&str]]) -> TestResult<Vec<String>> {
+        units.concat().iter().map(|key| self.count(key)).collect()
+    }
+
+    /// Checks that each unit has run on all its keys if its reply says so, and else on none. Returns which have.
+    fn settle_mixed(&mut self) -> TestResult<Vec<bool>> {
+        self.run(4_000)?;
+        let replies = self.sessions.replies(self.client).iter().filter(|reply| !reply.text.starts_with('+'));
+        let have_run = Vec::from_iter(replies.map(|reply| !reply.text.starts_with("-REFUSED")));
+        let told = |key| {
+            MIXED.iter().zip(&have_run).filter(|(keys, has_run)| **has_run && keys.contains(&key)).count()
+        };
+        let told = Vec::from_iter(MIXED.concat().into_iter().map(|key| format!(":{}", told(key))));
+        let counts = self.count_all(&MIXED)?;
+        ensure(have_run.len() == MIXED.len() && told == counts, (&have_run, counts)).map(|()| have_run)
+    }
+}
+
+/// Fails a shard at each moment of each kind of pipeline, and `also` does more harm then.
+fn neighbours_go_free(also: impl Fn(&mut Stage) -> TestResult) -> TestResult {
+    for unit in UNITS {
+        let mut was_partial = false;
+        for ago_ms in moments_ms() {
+            let mut stage = Stage::mixed("s1b", unit, ago_ms)?;
+            stage.pause(&FAILING, 3_000)?;
+            also(&mut stage)?;
+            stage.run(1_000)?;
+            stage.count_all(&MIXED[..3])?;
+            was_partial |= stage.settle_mixed()? == [false, false, false, true, true];
+        }
+        ensure(was_partial, unit(&["k"]))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_does_it_beside_a_script_or_a_write_of_several_shards() -> TestResult {
+    neighbours_go_free(|_| Ok(()))
+}
+
+#[test]
+fn nor_does_it_if_the_healthy_shard_changes_its_leader() -> TestResult {
+    for later_ms in [0, 200, 700] {
+        neighbours_go_free(|stage| {
+            stage.run(later_ms)?;
+            node("s0a").map(|leader| stage.cluster.world.crash(leader, 0))
+        })?;
+    }
+    Ok(())
+}
+
+/// One healthy shard withdraws, while the other learns the outcome and keeps its part.
+#[test]
+fn shards_that_differ_on_a_failure_agree_on_each_unit() -> TestResult {
+    let (own, mut was_partial) = (["s0a", "s0b", "s0c"], false);
+    for (unit, ago_ms) in UNITS.into_iter().flat_map(|unit| moments_ms().map(move |ago_ms| (unit, ago_ms))) {
+        let mut stage = Stage::mixed("s1b", unit, ago_ms)?;
+        stage.pause(&FAILING, 1_500)?;
+        stage.run(400)?;
+        stage.pause(&["s1a", "s1b", "s1c"], 1_200)?;
+        stage.cut(&own, &["s1a", "s1b", "s1c"], 2_000)?;
+        was_partial |= stage.settle_mixed()?[..2] == [false, true];
+    }
+    ensure(was_partial, "the shards never differed")
+}
+
+/// A leader goes on without its followers, and then its successor cannot learn what the other shard knows.
+#[test]
+fn a_vote_or_a_delivery_that_is_lost_with_its_leader_is_seen_by_nobody() -> TestResult {
+    for ago_ms in moments_ms() {
+        let mut stage = Stage::sending("s0a", "INCR b\r\nINCR a\r\n", ago_ms)?;
+        let (leader, followers) = (node("s0a")?, [node("s0b")?, node("s0c")?]);
+        followers.iter().for_each(|&follower| stage.cluster.world.stall(follower, Device::Log, 100_000));
+        stage.run(2 * LINK_MS)?;
+        let reader = stage.sessions.connect(&stage.cluster.world, leader);
+        stage.sessions.send(reader, "GET b\r\n");
+        stage.run(6 * LINK_MS)?;
+        stage.pause(&FAILING, 3_000)?;
+        for replica in [leader].into_iter().chain(followers) {
+            stage.cluster.world.kill(replica, 0);
+        }
+        followers.iter().for_each(|&follower| stage.cluster.world.start(follower));
+        stage.run(6_000)?;
+        let count = stage.count("b")?;
+        let seen = stage.sessions.replies(reader);
+        ensure(count == ":1" || seen.iter().all(|reply| reply.text != "$1 1"), (ago_ms, seen))?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -163,6 +265,27 @@ fn a_write_of_several_shards_is_never_withdrawn_in_part() -> TestResult {
         ensure(stage.count("a")? == stage.count("c")?, ago_ms)?;
     }
     Ok(())
+}
+
+/// The batch ends before the second increment, which has read the write of a declined block.
+#[test]
+fn a_withdrawn_command_that_is_sent_again_gets_its_own_reply() -> TestResult {
+    let pipeline = "MULTI\r\nREQUIRE a EXISTS\r\nINCR c\r\nEXEC\r\nINCR c\r\nINCR b\r\n";
+    for ago_ms in moments_ms() {
+        let mut stage = Stage::sending("s1b", pipeline, ago_ms)?;
+        stage.pause(&FAILING, 1_000)?;
+        stage.run(3_000)?;
+        let (count, replies) = (stage.count("b")?, stage.sessions.replies(stage.client));
+        ensure(replies.last().is_some_and(|reply| reply.text == count), (ago_ms, count, replies))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_session_run_with_outages_fails() {
+    let seeds = FIRST_OUTAGE_SEED..FIRST_OUTAGE_SEED + 12;
+    let summary = skein_sim::sweep(seeds, 4.try_into().unwrap(), skein_sim::run_sessions, |_| {});
+    assert_eq!(summary.failures, []);
 }
 
 /// Blocking pops share a transaction once their pipeline is 0.1 s behind.

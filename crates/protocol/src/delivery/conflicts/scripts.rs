@@ -80,6 +80,18 @@ impl Conflicts {
         self.replace(id, claims, overlay)
     }
 
+    /// Replaces the lock of a transaction that has voted with one that has only `claims`.
+    pub fn narrow(&mut self, id: LockId, claims: Vec<(RowId, Claim)>, overlay: &mut Overlay) -> LockId {
+        if self.claims(id) == claims {
+            return id;
+        }
+        let voted_up_to = self.locks[id].voted_up_to.expect("it has voted");
+        let narrow = self.replace(id, claims, overlay);
+        self.note_cross_shard(narrow);
+        self.mark_voted(narrow, voted_up_to);
+        narrow
+    }
+
     /// Replaces a delivered script's lock with one that only other scripts may pass. Adds may not, because the value
     /// that their escrow check would use already includes the script's add.
     pub fn keep_for_delivered_script(&mut self, id: LockId, overlay: &mut Overlay) -> LockId {
