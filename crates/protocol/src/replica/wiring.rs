@@ -7,7 +7,6 @@ use super::{Input, Replica};
 use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
 use crate::group::Group;
-use crate::learner::Learned;
 use crate::warming::pop_rewinding;
 use crate::{
     Ballot, Detour, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag,
@@ -362,11 +361,7 @@ impl Replica {
                     warmed -= 1;
                     let (id, learned) = env.learner.poll().expect("it was just warmed");
                     scheduler.iter_mut().for_each(|scheduler| scheduler.on_learned(id, &learned, &mut env));
-                    match learned {
-                        Learned::Outcome(outcome) => delegate.on_outcome(id, &outcome, env.cx),
-                        Learned::Fate(shard, fate) => delegate.on_fate(id, shard, *fate, env.cx),
-                        _ => {}
-                    }
+                    delegate.on_learned(id, learned, env.cx);
                 }
                 if !scheduler.as_mut().is_some_and(|scheduler| scheduler.run(store, &mut env)) {
                     break;
