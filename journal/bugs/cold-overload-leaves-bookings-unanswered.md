@@ -1,23 +1,49 @@
-# An overload of cold reads stalls event loops
+# An overload of cold reads stalled event loops
 
-Status: open, though no request hangs. Models had measured unanswered bookings [at 2 TB](../full-scale.md).
+Status: fixed. Models had measured unanswered bookings [at 2 TB](../full-scale.md). That was not measured again.
 
 ## How it showed
 
 Four runs of five had such bookings. The benchmark counts one so if its client has given up after refusals, so that need not mean a missing reply.
 
 On one machine, two shards with 8 MiB of memory got 6,000 bookings at once, each with four cold keys. Every read of the disk took 20 ms, and left nothing in the page cache.
-Most were refused, and all committed once the disks were fast again. But on a busy machine event loops stalled for seconds, leaders changed, and nodes closed their clients' connections.
+Event loops stalled for seconds, leaders changed, and nodes closed their clients' connections.
 
 ## Cause
 
-The event loop reads tables itself, which the prefetcher is meant to prevent. In four runs the six loops made 256 to 681 such reads. A node that has no leader for a second then hangs up, as the manual says.
-Which reads those are was not traced. The guesses are rows that have left the cache since they were fetched, and the transactions that a new leader inherits.
+The event loop read tables itself: in four runs the six loops made 256 to 681 such reads. The prefetcher only made that unlikely. By the code, the loop read
+
+- whatever had left the caches since its prefetch, which passes on only 16 short strings;
+- all that a new leader inherits, and the keys of blocked clients;
+- expensive requests that the prefetcher had passed on unread;
+- any request once the prefetcher's queue was full.
+
+Damage in such a record stopped the loop until the repair.
 
 ## Fix
 
-None yet. The first run of the test got every reply, and was wrongly taken to show that there was no fault.
+The loop's view of the store gives up instead of waiting, and a run that has missed a record has no result. The request or transaction is set aside, four threads fetch its records, and it runs again (`delivery/fetching.rs`).
+Its keys are pinned in the overlay from before the fetch, so a write in between wins, and each round makes progress whatever the caches drop. Nothing stored, sent or decided changes.
+
+That needs a file system which can say whether a read would wait (`RWF_NOWAIT` on Linux). On others a node reads as before.
 
 ## Test
 
-In `cold_overload`, `no_request_hangs_and_every_booking_commits_once_after_the_overload` passes, and `cold_reads_never_stall_an_event_loop` is expected to fail.
+- `cold_overload`: `cold_reads_never_stall_an_event_loop` was expected to fail. It passed with its 20 waves, and now has five.
+  `every_request_is_answered_and_every_booking_commits_once_after_the_overload` again allows no closed connection.
+- `testing/sim/tests/sim/cold_stores.rs`, with the mutants of `fetching.toml`.
+- In a third of the simulator's plain seeds, 30% of a leader's lookups miss. In all of them a lookup that would wait is a failure.
+
+## Cost
+
+Four more threads. On the booking's path, a counter is compared around each step and each run. A transaction that misses keeps its locks during the fetch.
+
+## Attempts that failed
+
+The first run of the test got every reply, and was wrongly taken to show that there was no fault. When it failed later, it was changed to resend.
+
+These were considered, and not built:
+
+- Only warming the page cache, and running again. Under pressure that need never end.
+- Holding back the overlay's pruning during a fetch, as for prefetches. A hung read would then keep every write in memory.
+- Taking every table read for a miss where the file system cannot tell. Scripts there would lose most of their local records.

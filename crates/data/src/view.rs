@@ -1,5 +1,7 @@
 //! How steps read a shard's data, and what they write back.
 
+use std::cell::Cell;
+
 use crate::{Key, Record};
 
 /// A shard's data at one point in its history.
@@ -27,8 +29,41 @@ pub trait View {
         self.get_if_small(key)
     }
 
+    /// A view that never lets `try_get` and `get_if_small` wait, for a disk or for a repair, notes here when they give up instead. A
+    /// [run](crate::run_within) then has no result. A view that wraps another for a whole run must forward this.
+    fn misses(&self) -> Option<&Misses> {
+        None
+    }
+
+    /// How many of those there have been.
+    #[inline]
+    fn miss_count(&self) -> u64 {
+        self.misses().map_or(0, |misses| misses.count.get())
+    }
+
     /// A hint that these keys are about to be looked up, so that their cache misses can overlap.
     fn prefetch(&self, _keys: &mut dyn Iterator<Item = &Key>) {}
+}
+
+/// See [`View::misses`].
+#[derive(Default)]
+pub struct Misses {
+    count: Cell<u64>,
+    last: Cell<Option<Key>>,
+}
+
+impl Misses {
+    /// A lookup of `key` has given up.
+    #[cold]
+    pub fn note(&self, key: &Key) {
+        self.count.update(|count| count + 1);
+        self.last.set(Some(key.clone()));
+    }
+
+    /// The last such key.
+    pub fn take_last(&self) -> Option<Key> {
+        self.last.take()
+    }
 }
 
 /// A key and its new record; `None` removes it. To remove [`Key::all`] is to flush the shard.

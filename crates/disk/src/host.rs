@@ -7,8 +7,8 @@ use std::time::Duration;
 use skein_data::{Due, Exported, WalkResult};
 use skein_env::thread;
 use skein_protocol::{
-    Checkpoint, Index, Message, NodeId, Origin, Prepared, Receipt, Refusal, Replica, ScanChunk, Status,
-    Ticket,
+    Checkpoint, Fetched, Index, Message, NodeId, Origin, Prepared, Receipt, Refusal, Replica, ScanChunk,
+    Status, Ticket,
 };
 use skein_storage::Error;
 
@@ -120,6 +120,8 @@ pub enum Event {
     Snapshot(Option<Checkpoint>),
     /// A peer's message whose keys have been fetched from the disk.
     Prefetched(NodeId, Message),
+    /// Records that the leader had missed.
+    Fetched(Box<Fetched>),
     /// The expiry index has been read.
     Due {
         /// Its entries that are due.
@@ -147,6 +149,7 @@ impl Event {
             Self::ReadsStuck(are_stuck) => replica.set_reads_stuck(are_stuck),
             Self::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
             Self::Prefetched(from, message) => replica.handle_message(from, message),
+            Self::Fetched(fetched) => replica.handle_fetched(*fetched),
             Self::Due { due, has_deadlines } => replica.handle_due(due, has_deadlines),
             Self::Walked(chunk, walked) => replica.handle_walked(&chunk, walked),
             Self::Exported(number, exported) => replica.handle_exported(number, exported),

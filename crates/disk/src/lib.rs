@@ -10,6 +10,7 @@ mod activity;
 mod applier;
 mod discard;
 mod fetch;
+mod fetcher;
 mod history;
 mod host;
 mod key_snapshots;
@@ -32,11 +33,11 @@ mod store;
 use std::io;
 use std::sync::Arc;
 
-use skein_data::{Key, Record, View};
+use skein_data::{Key, Misses, Record, View};
 use skein_env::mpsc;
 use skein_env::thread;
-use skein_protocol::{Delivery, Effect, Index, NodeId, Save, Stretch};
-use skein_storage::{DataDir, Log, Reader, Reserve, Writer};
+use skein_protocol::{Delivery, Effect, Fetch, Index, NodeId, Save, Stretch};
+use skein_storage::{DataDir, Log, Reader, Reserve, Skipped, Writer};
 
 use self::applier::Job;
 pub use self::host::{Event, Host, STREAM_TIMEOUT, Stream, Transfer};
@@ -59,6 +60,8 @@ pub struct Disk {
     jobs: mpsc::Sender<Job>,
     scans: mpsc::SyncSender<Scan>,
     snapshot_failures: Arc<fetch::Failures>,
+    fetches: mpsc::Sender<Fetch>,
+    misses: Misses,
 }
 
 impl View for Disk {
@@ -67,7 +70,17 @@ impl View for Disk {
     }
 
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
-        self.store.get_if_small(key)
+        self.noting_miss(key, self.store.get_if_cached(key))
+    }
+
+    fn try_get(&self, key: &Key) -> Option<Option<Record>> {
+        let found = self.store.reader.get_any_if_cached(key);
+        self.noting_miss(key, found.unwrap_or_else(|error| self.store.node.halt(error)))
+    }
+
+    #[inline]
+    fn misses(&self) -> Option<&Misses> {
+        Some(&self.misses)
     }
 
     fn get_if_cached(&self, key: &Key) -> Option<Option<Record>> {
@@ -121,6 +134,8 @@ impl Disk {
         let (view, (scans, scan_queue)) = (store.clone(), mpsc::sync_channel(scanner::MAX_SCANS));
         thread::Builder::new().name("scanner".into()).spawn(move || scanner::run(&view, &scan_queue))?;
         Ok(Self {
+            fetches: fetcher::start(&store)?,
+            misses: Misses::default(),
             store,
             dir: dir.clone(),
             saves,
@@ -156,6 +171,7 @@ impl Disk {
                 self.fetch_snapshot(snapshot::Request { from, origin, beyond, goal, tail, is_complete });
             }
             Effect::FindDue { after, now_ms, most } => self.find_due(Scan::FindDue { after, now_ms, most }),
+            Effect::Fetch(fetch) => self.fetches.send(*fetch).expect("the fetchers outlive the event loop"),
             Effect::Walk(leg) => drop(self.scans.try_send(Scan::Walk(leg))),
             Effect::Export(number, export) => drop(self.scans.try_send(Scan::Export(number, export))),
             Effect::KeepKeySnapshots(ids) => self.store.key_snapshots.keep(ids),
@@ -168,6 +184,14 @@ impl Disk {
     pub fn wake_applier(&mut self) {
         self.gathered = 0;
         self.applier.unpark();
+    }
+
+    #[inline]
+    fn noting_miss(&self, key: &Key, found: Result<Option<Record>, Skipped>) -> Option<Option<Record>> {
+        if let Err(Skipped::Uncached | Skipped::Damaged) = found {
+            self.misses.note(key);
+        }
+        found.ok()
     }
 
     fn apply(&mut self, index: Index, deliveries: Vec<Delivery>, stretch: Option<Box<Stretch>>) {

@@ -1,4 +1,4 @@
-//! Fetching a request's records before the event loop sees it, so that the loop never waits for a table.
+//! Fetching a request's records before the event loop sees it, so that it holds no lock while it waits for a table.
 //!
 //! A few small records that the system has cached take microseconds, and are fetched on the spot. Requests that need the
 //! disk take a detour through a pool of threads, and the others overtake them. Requests that read many or large records
@@ -23,7 +23,8 @@ use crate::store::{PREFETCHED_KEYS, PREFETCHED_PARTS, Store};
 /// Requests that one thread fetches for in a row. Fewer cost more wake-ups; more make each wait for the others.
 const TASK_REQUESTS: usize = 4;
 
-/// With this many tasks queued the disk is the bottleneck, and more threads or a longer queue would not help.
+/// With this many tasks queued the disk is the bottleneck, and more threads or a longer queue would not help. Further
+/// requests are passed on without fetching, to the leader's flow control.
 const MAX_TASKS: usize = 4096;
 
 /// The most steps of a request that is not expensive for their number alone.
@@ -99,10 +100,11 @@ impl Prefetcher {
                     &reason => self.divert(Bulk::Client(ticket, request), reason),
                 }
             }
-            while !cold.is_empty() {
+            while !cold.is_empty() && self.has_room() {
                 let task = cold.split_off(cold.len().saturating_sub(TASK_REQUESTS));
                 self.run_task(move |prefetcher| prefetcher.fetch_and_admit(task));
             }
+            requests.append(&mut cold);
         }
         admit(&self.store.node, requests);
     }
@@ -126,6 +128,7 @@ impl Prefetcher {
             Some(Err(reason @ (Skipped::Large | Skipped::Damaged))) => {
                 self.divert(Bulk::Peer(from, message), reason)
             }
+            Some(Err(Skipped::Uncached)) if !self.has_room() => return Some(message),
             Some(Err(Skipped::Uncached)) => self.run_task(move |prefetcher| {
                 if let Some(Err(reason)) = share_in(&message).map(|share| prefetcher.fetch_uncached(share)) {
                     prefetcher.divert(Bulk::Peer(from, message), reason);
@@ -143,10 +146,11 @@ impl Prefetcher {
         queue.send((now_us, request)).expect("the bulk prefetchers outlive every sender");
     }
 
+    fn has_room(&self) -> bool {
+        self.tasks.load(Relaxed) < MAX_TASKS
+    }
+
     fn run_task(&self, task: impl FnOnce(&Self) + Send + 'static) {
-        if self.tasks.load(Relaxed) >= MAX_TASKS {
-            return task(self);
-        }
         self.tasks.fetch_add(1, Relaxed);
         let prefetcher = self.clone();
         self.store.node.spawn_blocking(Box::new(move || {

@@ -48,6 +48,11 @@ impl Store {
         let found = self.node.state().count_read(|| self.reader.get_if_small(key));
         found.unwrap_or_else(|error| self.node.halt(error))
     }
+
+    /// The same, also for a large record. If it is damaged, the repair is told that a read needs it.
+    pub fn get_unless_damaged(&self, key: &Key) -> Option<Option<Record>> {
+        retry_on_damage_until(&self.node, 0, || self.node.state().count_read(|| self.reader.get(key)))
+    }
 }
 
 impl View for Store {
@@ -57,7 +62,6 @@ impl View for Store {
 
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {
         loop {
-            // Not counted: these are the event loop's, whose peers notice if it hangs.
             match self.reader.get_if_small(key).unwrap_or_else(|error| self.node.halt(error)) {
                 Err(Skipped::Damaged) => drop(self.get(key)),
                 found => return found.ok(),

@@ -4,7 +4,7 @@
 //! thread anyway, so that the leader never waits for the disk, and it passes on the records. The leader uses them
 //! instead of its store, unless the key may have been written since (see `delivery::overlay`).
 
-use skein_data::{Key, Part, Record, View, Warm};
+use skein_data::{Key, Misses, Part, Record, View, Warm};
 
 use crate::Index;
 
@@ -100,6 +100,19 @@ impl<V: View> View for PrefetchedView<'_, V> {
             Some(record) => Some(record.clone()),
             None => self.store.get_if_small(key),
         }
+    }
+
+    #[inline]
+    fn try_get(&self, key: &Key) -> Option<Option<Record>> {
+        match self.fetched.and_then(|fetched| fetched.find(self.part, key)) {
+            Some(record) => Some(record.clone()),
+            None => self.store.try_get(key),
+        }
+    }
+
+    #[inline]
+    fn misses(&self) -> Option<&Misses> {
+        self.store.misses()
     }
 
     fn prefetch(&self, keys: &mut dyn Iterator<Item = &Key>) {

@@ -8,8 +8,8 @@ use skein_data::{
 };
 
 use crate::{
-    Ballot, Checkpoint, Delivery, Destinations, DiskLoss, History, Index, LogRegression, Message, MoveError,
-    MoveReport, NodeId, Origin, Outcome, Position, Refusal, Save, Stretch, TxnId,
+    Ballot, Checkpoint, Delivery, Destinations, DiskLoss, Fetch, History, Index, LogRegression, Message,
+    MoveError, MoveReport, NodeId, Origin, Outcome, Position, Refusal, Save, Stretch, TxnId,
 };
 
 /// The host's name for a client's request.
@@ -78,6 +78,8 @@ pub enum Effect {
         /// The most entries to return.
         most: usize,
     },
+    /// Read records that the store has [missed](skein_data::View::misses), then call [`handle_fetched`](crate::Replica::handle_fetched).
+    Fetch(Box<Fetch>),
     /// Scan one chunk of the store's keys, then call [`handle_walked`](crate::Replica::handle_walked). A host that
     /// has too many chunks in progress may drop the request.
     Walk(ScanChunk),

@@ -28,6 +28,7 @@ mod delegate;
 mod delivery;
 mod effect;
 mod effect_queue;
+mod fetch;
 mod group;
 mod inspection;
 mod lanes;
@@ -50,6 +51,7 @@ mod warming;
 
 pub use admission::{Admission, TURN_REQUESTS};
 pub use effect::{Effect, Event, Heard, ScanChunk, Ticket};
+pub use fetch::{Fetch, Fetched};
 pub use group::Finding;
 use inspection::Pending;
 pub use inspection::{Inspection, Lag, Stuck, WaitReason};

@@ -160,7 +160,8 @@ fn run(part: &Part, window: TokenWindow, timestamp: Timestamp, view: &impl View)
 }
 
 /// Runs a part, whose writes must then be [settled](Applied::settle). With an allowance below the limit it gives up as
-/// soon as that proves too little. Whatever it returns does not depend on the allowance.
+/// soon as that proves too little. Whatever it returns does not depend on the allowance. It also gives up if the view
+/// [misses](View::misses) a record.
 pub fn run_within(
     budget: Budget,
     part: &Part,
@@ -168,14 +169,21 @@ pub fn run_within(
     timestamp: Timestamp,
     view: &impl View,
 ) -> Option<Applied> {
-    if part.is_batch() {
-        return batch::run_within(budget, part, window, timestamp, view);
-    }
-    execute(budget, None, part, window, timestamp, view)
+    unless_missed(view, || match part.is_batch() {
+        true => batch::run_within(budget, part, window, timestamp, view),
+        false => execute(budget, None, part, window, timestamp, view),
+    })
+}
+
+/// To a step, a record that is missed looks like one that costs too much. That must never become a verdict.
+#[inline]
+fn unless_missed(view: &impl View, run: impl FnOnce() -> Option<Applied>) -> Option<Applied> {
+    let before = view.miss_count();
+    run().filter(|_| view.miss_count() == before)
 }
 
 /// Works out the writes of a part on which its shard has `voted`; they must then be [settled](Applied::settle). No cost limit
-/// applies, and it gives up only for the allowance.
+/// applies, and it gives up only for the allowance or a miss.
 ///
 /// Any vote but yes stands as it is, and no step runs: the limit may have cut that run short. After a yes the part must
 /// get the same verdict again. If it gets another, the data is not what the vote saw. The writes are then those of the steps
@@ -188,10 +196,10 @@ pub fn replay(
     timestamp: Timestamp,
     view: &impl View,
 ) -> Option<Applied> {
-    match voted {
+    unless_missed(view, || match voted {
         Verdict::Batch(voted) => batch::replay(allowance_bytes, voted, part, window, timestamp, view),
         _ => replay_one(allowance_bytes, voted, part, window, timestamp, view),
-    }
+    })
 }
 
 #[inline]

@@ -28,8 +28,9 @@ impl Scheduler {
         match request {
             Request::Part { id, destinations, part, origin, limit } if self.turns.is_empty() => {
                 self.throttle.charge(RECORD_COST_BYTES, env.cx);
+                let arrival = Arrival { id, destinations, part, limit };
                 let (index, decision) =
-                    self.on_part(Arrival { id, destinations, part, limit }, origin, store, env)?;
+                    self.fetching_for(id, store, env, |it, env| it.on_part(arrival, origin, store, env))?;
                 if decision.size_bytes() <= most_bytes {
                     return Some(Provisional::Write { index, decision });
                 }
@@ -37,7 +38,7 @@ impl Scheduler {
             }
             Request::Read(id, part) if self.turns.is_empty() => {
                 self.throttle.charge(RECORD_COST_BYTES, env.cx);
-                let read = self.on_read(id, part, store, env)?;
+                let read = self.fetching_for(id, store, env, |it, env| it.on_read(id, part, store, env))?;
                 if is_witnessed && read.is_settled && read.bytes <= most_bytes {
                     return Some(Provisional::Witnessed {
                         term: env.group.term(env.cx),

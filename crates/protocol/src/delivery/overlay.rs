@@ -20,7 +20,8 @@ use std::ops::RangeInclusive;
 
 use foldhash::fast::FixedState;
 
-use skein_data::{Key, Part, Record, Space, Value, View, Warm, Write};
+use skein_data::limits::CHEAP_COST_BYTES;
+use skein_data::{Key, Misses, Part, Record, Space, Value, View, Warm, Write};
 use smallvec::SmallVec;
 
 use super::dense_slab::DenseSlab;
@@ -51,6 +52,7 @@ pub(super) struct Overlay {
     complete_after: Index,
     /// For each of the last few prunes, the applied index of the oldest prefetch that has come since. The latest is first.
     oldest_fetches: [Index; FETCH_PRUNES],
+    reloads: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -104,6 +106,7 @@ impl Overlay {
             applied: start,
             complete_after: start,
             oldest_fetches: [Index::MAX; FETCH_PRUNES],
+            reloads: 0,
         }
     }
 
@@ -203,7 +206,7 @@ impl Overlay {
         }
     }
 
-    /// The row's record, unless that is large and only the store has it.
+    /// The row's record, unless only the store has it, and it is large or [missed](View::misses).
     pub fn record(&self, row: RowId, store: &impl View) -> Option<Option<&Record>> {
         let Row { key, record, .. } = &self.rows[row];
         if record.get().is_none() {
@@ -211,6 +214,31 @@ impl Overlay {
             return Some(record.get_or_init(|| found).as_ref());
         }
         record.get().map(Option::as_ref)
+    }
+
+    /// Whether only the store has the row's record. That of a flushed key is settled here, since the flush may be pruned before
+    /// a fetch from before it ends.
+    pub fn lacks(&self, row: RowId) -> bool {
+        let Row { key, record, .. } = &self.rows[row];
+        if self.hides(key) {
+            record.get_or_init(|| None);
+        }
+        record.get().is_none()
+    }
+
+    /// Takes what the store has had under `key` since its pinned row [lacked](Self::lacks) it, unless it has been written meanwhile.
+    pub fn fill(&mut self, key: &Key, found: Option<Record>) {
+        let row = self.find(key).expect("a key that is being fetched has a row");
+        self.rows[row].record.get_or_init(|| found);
+    }
+
+    /// Undoes that for a large record, which a mere claim must not keep in memory.
+    pub fn forget_if_large(&mut self, row: RowId) {
+        let Row { record, written_in, .. } = &mut self.rows[row];
+        let bytes = record.get().and_then(Option::as_ref).map_or(0, Record::size_bytes);
+        if *written_in == 0 && bytes as u64 > CHEAP_COST_BYTES {
+            record.take();
+        }
     }
 
     /// Whether a flush has removed what the store has under `key`.
@@ -253,6 +281,7 @@ impl Overlay {
     pub fn reload(&mut self, slots: RangeInclusive<u16>, index: Index) {
         self.complete_after = self.complete_after.max(index);
         self.flushed.take_if(|flushed| *flushed <= index);
+        self.reloads += 1;
         // The record of the last flush may have come along, unless the overlay has a write that the store lacks.
         let flush = (self.last_written() <= index).then(|| Key::all().deletion());
         let has_come =
@@ -260,6 +289,11 @@ impl Overlay {
         for row in self.rows.iter_mut().filter(|row| has_come(&row.key)) {
             row.record = OnceCell::new();
         }
+    }
+
+    /// How often that has happened.
+    pub fn reloads(&self) -> u64 {
+        self.reloads
     }
 
     /// The store shows all that was delivered once it has applied this block.
@@ -366,6 +400,15 @@ impl<V: View> Layered<'_, V> {
 impl<V: View> View for Layered<'_, V> {
     fn get(&self, key: &Key) -> Option<Record> {
         self.shadowed(key).unwrap_or_else(|| self.store.get(key))
+    }
+
+    fn try_get(&self, key: &Key) -> Option<Option<Record>> {
+        self.shadowed(key).or_else(|| self.store.try_get(key))
+    }
+
+    #[inline]
+    fn misses(&self) -> Option<&Misses> {
+        self.store.misses()
     }
 
     fn get_if_small(&self, key: &Key) -> Option<Option<Record>> {

@@ -197,7 +197,7 @@ impl Scheduler {
             }
             for (id, part, _) in reads {
                 self.reads.waiting_count -= 1;
-                self.evaluate(id, part, store, env);
+                self.fetching_for(id, store, env, |it, env| it.evaluate(id, part, store, env));
             }
         }
     }

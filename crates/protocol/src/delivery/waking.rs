@@ -342,12 +342,17 @@ impl AwaitedKeys {
             };
             line.needs_look = false;
             let whole_key = Key::data(key.clone());
-            let value = data.get(&whole_key).map(|record| record.value);
+            let found = data.try_get(&whole_key);
+            let (is_missed, value) = (found.is_none(), found.flatten().map(|record| record.value));
             let mut chosen = line.choose(value.as_ref().and_then(Offer::of));
             chosen.extend(line.choose_in_groups(|group, limit| match &value {
                 Some(Value::Stream(stream)) => stream.undelivered(&whole_key, data, group, limit),
                 _ => None,
             }));
+            // The leader does not wait for its disk. Their attempts will.
+            if is_missed {
+                chosen = line.asleep.values().copied().collect();
+            }
             cx.count_steps(1 + chosen.len() + line.groups.len());
             for who in chosen {
                 let waiter = line.waiters.get_mut(&who).expect("whoever sleeps is a waiter");

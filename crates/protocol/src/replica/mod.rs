@@ -247,6 +247,13 @@ impl Replica {
         });
     }
 
+    /// An [`Effect::Fetch`] has found this.
+    pub fn handle_fetched(&mut self, fetched: crate::Fetched) {
+        if let Some(scheduler) = &mut self.scheduler {
+            scheduler.on_fetched(fetched, &mut self.cx);
+        }
+    }
+
     /// An [`Effect::Walk`] has found this.
     pub fn handle_walked(&mut self, chunk: &ScanChunk, walked: WalkResult) {
         if self.may_have_dropped(chunk) {

@@ -50,6 +50,11 @@ impl Reader {
         self.try_get(key, ReadMode::CachedOnly)
     }
 
+    /// The same, also for a large record.
+    pub fn get_any_if_cached(&self, key: &Key) -> Result<Result<Option<Record>, Skipped>, Error> {
+        self.try_get(key, ReadMode::CachedOfAnySize)
+    }
+
     /// Loads the key's record into the page cache, and returns its encoded size. Unlike [`get`](Self::get), this copies
     /// nothing while it holds a lock that other readers need.
     pub fn warm(&self, key: &Key) -> Result<usize, Error> {

@@ -29,7 +29,7 @@ pub struct Conditions {
     pub(crate) snapshot_failure_percent: u64,
     /// The chance that a host gathers more input before it lets its replica work.
     pub(crate) batch_percent: u64,
-    /// The share of the runs of scripts that cannot have anything from their own node's store.
+    /// The share of the runs of scripts that cannot have anything from their own node's store, and of a leader's lookups that miss.
     pub(crate) cold_cache_percent: u64,
     /// The share of the requests that are all that their clients wait for.
     pub(crate) sparse_percent: u64,
@@ -56,6 +56,11 @@ impl Conditions {
     /// The same, with disks that take up to this long.
     pub fn with_disk_latency(self, disk_us: u64) -> Self {
         Self { disk_us, ..self }
+    }
+
+    /// The same, with stores that keep nothing in memory. A fetch takes as long as [a leg of a walk](super::World::delay_walks).
+    pub fn with_cold_stores(self) -> Self {
+        Self { cold_cache_percent: 100, ..self }
     }
 
     /// The same, with clients that each have one request at a time.
@@ -91,6 +96,10 @@ impl Conditions {
     /// The same delays, without losses, duplicates or stragglers.
     pub(crate) fn without_faults(&self) -> Self {
         Self { cpu: self.cpu, jitter_us: self.jitter_us, disk_us: self.disk_us, ..Self::exact(self.delay_us) }
+    }
+
+    pub(super) fn has_caches(&self) -> bool {
+        self.cold_cache_percent < 100
     }
 
     pub(super) fn transit_us(&self, link: usize, kind: &'static str, rng: &mut Rng) -> u64 {

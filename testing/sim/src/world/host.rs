@@ -78,6 +78,12 @@ impl World {
             Effect::FindDue { after, now_ms, most } => {
                 self.input(self.conditions.disk_us, node, Input::FindDue { after, now_ms, most })
             }
+            // It reads at once, so that its records are as old as they can be.
+            Effect::Fetch(fetch) => {
+                let (took_us, data) = (self.walk_us(), &self.process(node).store.data);
+                let fetched = fetch.carry_out(|key| Some(data.get(key).cloned()));
+                self.input(took_us, node, Input::Disk(skein_disk::Event::Fetched(fetched.into())))
+            }
             Effect::Walk(leg) => {
                 let took_us = self.walk_us();
                 self.input(took_us, node, Input::Walk(leg))

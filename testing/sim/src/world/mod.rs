@@ -5,6 +5,7 @@
 //! between calls of [`World::step`].
 
 mod changes;
+mod cold;
 mod conditions;
 mod cpu;
 mod founding;

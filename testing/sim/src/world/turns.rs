@@ -9,6 +9,7 @@ use skein_data::{MapStore, ShardId, Transaction};
 use skein_disk::Event;
 use skein_protocol::{Effect, Message, NodeId, Prepared, PreparedPart, Refusal, Request, ScanChunk, Ticket};
 
+use super::cold::ColdStore;
 use super::cpu::{Turn, Work};
 use super::machine::Process;
 use super::{Input, Milestone, Topic, Trigger, World, trace};
@@ -41,7 +42,7 @@ impl World {
             // What was fetched does not cross a real network.
             *part = Arc::new(part.as_received());
             needs_warming = self.has_real_storage();
-            if !needs_warming {
+            if !needs_warming && self.conditions.has_caches() {
                 process.fetch(part);
             }
         }
@@ -112,11 +113,12 @@ impl World {
     /// Puts a request in line for the event loop, if there is room.
     pub(super) fn admit_prepared(&mut self, node: NodeId, ticket: Ticket, request: Prepared) -> bool {
         let now_us = self.now_us;
+        let has_caches = self.conditions.has_caches();
         self.checkers.abandoned.on_taken_up(ticket, &request, now_us);
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         request
             .part(node.shard)
-            .filter(|_| !has_real_storage)
+            .filter(|_| !has_real_storage && has_caches)
             .into_iter()
             .for_each(|share| process.fetch(share));
         let mut requests = vec![(ticket, request)];
@@ -179,6 +181,7 @@ impl World {
         self.meter.most_unread = self.process(node).inputs.len().max(self.meter.most_unread);
         let (now_us, true_wall_us) = (self.now_us, self.true_wall_us());
         let is_full = self.now_us < self.machine(node).full_until_us;
+        let cold_percent = self.conditions.cold_cache_percent;
         let small_margin_bytes = self.machine(node).small_margin_bytes;
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         let mut replica = process.replica.borrow_mut();
@@ -195,7 +198,7 @@ impl World {
         }
         replica.set_disk_full(is_full);
         small_margin_bytes.into_iter().for_each(|bytes| replica.set_small_margin(bytes));
-        let alarm_us = replica.advance(now, &process.store.data);
+        let alarm_us = replica.advance(now, &ColdStore::new(&process.store.data, cold_percent, now_us));
         drop(replica);
         self.finish_work(node, alarm_us)
     }

@@ -12,6 +12,7 @@ mod channels;
 mod claims;
 mod clock_skew;
 mod cluster;
+mod cold_stores;
 mod complaints;
 mod contention;
 mod damage;

@@ -18,6 +18,7 @@
 //! None of this can change a verdict. It only delays steps that the scheduler is free to delay.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use skein_data::{Applied, Cost, Map};
 
@@ -38,6 +39,8 @@ const NEEDS_PAUSES_US: u64 = 50_000;
 #[derive(Clone, Debug, Default)]
 pub(in crate::delivery) struct Throttle {
     queue: VecDeque<Queued>,
+    /// Those that wait for [their records](crate::delivery::fetching) instead.
+    aside: Map<TxnId, Queued>,
     /// The memory used by each queued item. A delegate's resend is not queued again.
     queued: Map<TxnId, u64>,
     queued_bytes: u64,
@@ -77,7 +80,7 @@ impl Throttle {
     }
 
     pub fn ids(&self) -> impl Iterator<Item = TxnId> {
-        self.queue.iter().map(|queued| queued.id)
+        self.queue.iter().chain(self.aside.values()).map(|queued| queued.id)
     }
 
     pub fn holds(&self, id: TxnId) -> bool {
@@ -148,6 +151,37 @@ impl Throttle {
         if goes_first { self.queue.push_front(queued) } else { self.queue.push_back(queued) }
     }
 
+    fn place_at_an_end(&self, id: TxnId) -> Option<usize> {
+        [self.queue.len().checked_sub(1)?, 0].into_iter().find(|&at| self.queue[at].id == id)
+    }
+
+    /// The part of a request that has just been queued.
+    pub fn just_deferred(&self, id: TxnId) -> Option<&Arc<PreparedPart>> {
+        match &self.queue[self.place_at_an_end(id)?].request {
+            Some(Request::Part { part, .. } | Request::Read(_, part)) => Some(part),
+            _ => None,
+        }
+    }
+
+    /// Holds such a request, or an open transaction, outside the queue. Returns false if it has been held for longer.
+    pub fn set_aside(&mut self, id: TxnId, cx: &Context) -> bool {
+        let queued = match self.place_at_an_end(id).and_then(|at| self.queue.remove(at)) {
+            Some(queued) => queued,
+            None if self.holds(id) => return false,
+            None => Queued { id, request: None, arrived_us: cx.now_us },
+        };
+        self.queued.entry(id).or_default();
+        self.aside.insert(id, queued);
+        true
+    }
+
+    /// Ends that, unless it has been given up.
+    pub fn take_back(&mut self, id: TxnId) -> Option<Option<Request>> {
+        let Queued { request, .. } = self.aside.remove(&id)?;
+        self.forget(id);
+        Some(request)
+    }
+
     /// Whether another request may be queued. Open transactions always may, for their number is bounded elsewhere.
     pub fn has_room(&self, cx: &Context) -> bool {
         self.queue.len() < cx.settings.limits.open && self.queued_bytes < cx.settings.limits.backlog_bytes
@@ -170,11 +204,13 @@ impl Throttle {
     pub fn take_overdue(&mut self, is_open: impl Fn(TxnId) -> bool, cx: &Context) -> Vec<Request> {
         let before_us = cx.now_us.saturating_sub(cx.timing.refuse_us / 2);
         let mut taken = Vec::new();
-        self.queue.retain_mut(|Queued { id, request, arrived_us }| {
+        let mut stays = |Queued { id, request, arrived_us }: &mut Queued| {
             let stays = *arrived_us >= before_us || (request.is_none() && is_open(*id));
             taken.extend((!stays).then(|| (*id, request.take())));
             stays
-        });
+        };
+        self.queue.retain_mut(&mut stays);
+        self.aside.retain(|_, queued| stays(queued));
         taken.iter().for_each(|(id, _)| self.forget(*id));
         taken.into_iter().filter_map(|(_, request)| request).collect()
     }

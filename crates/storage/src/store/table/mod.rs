@@ -63,12 +63,13 @@ pub(super) struct TableMetadata {
     salt: u64,
 }
 
-/// Whether a lookup may wait for the disk. All but `Wait` skip a large row.
+/// Whether a lookup may wait for the disk. All but `Wait` and `CachedOfAnySize` skip a large row.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum ReadMode {
     Wait,
     WaitIfSmall,
     CachedOnly,
+    CachedOfAnySize,
     /// Like `CachedOnly`, but also starts reading the missing block in the background.
     ReadAhead,
 }
@@ -103,7 +104,8 @@ impl LookupError {
 impl ReadMode {
     /// Fails if this many bytes are too many to copy.
     pub fn allows(self, bytes: usize) -> Result<(), LookupError> {
-        let is_allowed = self == Self::Wait || bytes as u64 <= CHEAP_COST_BYTES;
+        let is_allowed =
+            matches!(self, Self::Wait | Self::CachedOfAnySize) || bytes as u64 <= CHEAP_COST_BYTES;
         if is_allowed { Ok(()) } else { Err(LookupError::Skipped(Skipped::Large)) }
     }
 }
@@ -268,7 +270,7 @@ impl Table {
     }
 
     fn read(&self, bytes: &mut [u8], offset: u64, mode: ReadMode) -> Result<(), LookupError> {
-        if matches!(mode, ReadMode::CachedOnly | ReadMode::ReadAhead)
+        if matches!(mode, ReadMode::CachedOnly | ReadMode::CachedOfAnySize | ReadMode::ReadAhead)
             && let Some(was_cached) = self.handle.read_if_cached(bytes, offset)
         {
             if !was_cached && mode == ReadMode::ReadAhead {

@@ -1,0 +1,98 @@
+//! Leaders whose records are only on disk. The model fails any test in which an event loop waits for one.
+
+use skein_data::{Key, Output, Token, TokenUse, slot_of};
+use skein_protocol::MoveOrder;
+use skein_sim::world::{Conditions, Device};
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+
+fn cold(shards: u16) -> TestResult<TestCluster> {
+    let mut cluster = TestCluster::under(settings(shards), Conditions::exact(DELAY_US).with_cold_stores())?;
+    cluster.call("s0a", "set a0 old")?;
+    age(&mut cluster)?;
+    Ok(cluster)
+}
+
+/// The overlay keeps a write for a few blocks after the store has it.
+fn age(cluster: &mut TestCluster) -> TestResult {
+    (0..6).try_for_each(|_| cluster.call("s0a", "set b0 other").map(drop))
+}
+
+/// Submits a request whose first fetch takes 300 ms.
+fn ask_slowly(cluster: &mut TestCluster, token: Option<Token>, text: &str) -> TestResult<u64> {
+    cluster.world.delay_walks(300 * DELAY_US);
+    let ticket = cluster.ask_under(token, "s0a", text)?;
+    cluster.run(5 * DELAY_US)?;
+    cluster.world.delay_walks(0);
+    Ok(ticket)
+}
+
+fn expect(cluster: &mut TestCluster, ticket: u64, value: Option<&str>) -> TestResult {
+    let found = cluster.wait_for(ticket)?;
+    ensure(found[0] == value.map_or(Output::Nil, |value| Output::String(value.into())), found)
+}
+
+#[test]
+fn others_are_served_during_a_fetch_and_their_writes_stand() -> TestResult {
+    let cluster = &mut cold(1)?;
+    let read = ask_slowly(cluster, None, "get a0")?;
+    cluster.call("s0b", "append a0 er")?;
+    age(cluster)?;
+    ensure(cluster.world.reply(read).is_none(), "the read has not waited")?;
+    expect(cluster, read, Some("older"))
+}
+
+#[test]
+fn a_new_leader_serves_while_it_fetches_for_what_it_has_inherited() -> TestResult {
+    let cluster = &mut cold(2)?;
+    let write = cluster.ask("s1b", "append a0 er, set x1 a")?;
+    cluster.world.delay_walks(300 * DELAY_US);
+    cluster.run(5 * DELAY_US)?;
+    cluster.world.crash(node("s0a")?, 0);
+    cluster.call("s1b", "set c0 a")?;
+    ensure(cluster.world.reply(write).is_none(), "the write has not waited")?;
+    cluster.wait_for(write)?;
+    let read = cluster.ask("s1b", "get a0")?;
+    expect(cluster, read, Some("older"))
+}
+
+#[test]
+fn a_fetch_does_not_bring_back_a_flushed_key() -> TestResult {
+    let cluster = &mut cold(1)?;
+    cluster.world.stall(node("s0a")?, Device::Applier, 50 * DELAY_US);
+    cluster.call("s0a", "flush")?;
+    let token = Token { key: Key::token("t"), sent_ms: None, purpose: TokenUse::Once { fingerprint: 1 } };
+    let read = ask_slowly(cluster, Some(token), "get a0")?;
+    cluster.run(100 * DELAY_US)?;
+    age(cluster)?;
+    expect(cluster, read, None)
+}
+
+#[test]
+fn a_fetch_does_not_outlast_the_return_of_its_slot() -> TestResult {
+    let cluster = &mut cold(2)?;
+    let slot = slot_of(&cluster.key("a0")?.name);
+    let read = ask_slowly(cluster, None, "get a0")?;
+    for (leader, to) in [("s0a", 1), ("s1a", 0)] {
+        cluster
+            .world
+            .move_slots(node(leader)?, MoveOrder { first: slot, last: slot, to, bytes_per_s: u64::MAX });
+        cluster.run_until(leader, "ends its order")?;
+        if to == 1 {
+            cluster.call("s1a", "set a0 new")?;
+        }
+    }
+    ensure(cluster.world.reply(read).is_none(), "the read has not waited")?;
+    expect(cluster, read, Some("new"))
+}
+
+#[test]
+fn requests_with_more_keys_than_a_cheap_fetch_holds_take_turns() -> TestResult {
+    let cluster = &mut cold(1)?;
+    let ask = |number| {
+        let others = String::from_iter((0..200).map(|at| format!(", get k{number}-{at}-0")));
+        cluster.ask("s0b", &format!("get a0{others}"))
+    };
+    let reads: Vec<_> = (0..20).map(ask).collect::<TestResult<_>>()?;
+    reads.into_iter().try_for_each(|read| expect(cluster, read, Some("old")))
+}
