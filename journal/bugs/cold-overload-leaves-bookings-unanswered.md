@@ -32,7 +32,7 @@ That needs a file system which can say whether a read would wait (`RWF_NOWAIT` o
 - `cold_overload`: `cold_reads_never_stall_an_event_loop` was expected to fail. It passed with its 20 waves, and now has five.
   `every_request_is_answered_and_every_booking_commits_once_after_the_overload` again allows no closed connection.
 - `testing/sim/tests/sim/cold_stores.rs`, with the mutants of `fetching.toml`.
-- In a third of the simulator's plain seeds, 30% of a leader's lookups miss. In all of them a lookup that would wait is a failure.
+- In the simulator's seeds from 10^12 on, 30% of a leader's lookups miss. In every seed a lookup that would wait is a failure.
 
 ## Cost
 

@@ -63,8 +63,17 @@ fn disks_for_lifetimes(seed: u64, storage: bool) -> Disks {
 /// Whether this build leaks the memory of every storage run, because it cannot unwind.
 pub const STORAGE_RUNS_LEAK: bool = skein_env::sim::Simulation::LEAKS;
 
+/// The seeds from here on are those from 0 again, with model stores that miss 30% of a leader's lookups.
+pub const FIRST_COLD_SEED: u64 = 1_000_000_000_000;
+
+fn draw(seed: u64, disks: Disks, theme: Theme) -> (World, Nemesis) {
+    let (mut world, nemesis) = Nemesis::draw(seed % FIRST_COLD_SEED, disks, theme);
+    world.conditions.miss_percent = if seed >= FIRST_COLD_SEED { 30 } else { 0 };
+    (world, nemesis)
+}
+
 fn run_on(disks: Disks, theme: Theme, seed: u64) -> Run {
-    let (mut world, nemesis) = Nemesis::draw(seed, disks, theme);
+    let (mut world, nemesis) = draw(seed, disks, theme);
     play(seed, &mut world, |world| run_phases(disks, nemesis, world))
 }
 
@@ -119,7 +128,7 @@ pub fn trace_queues(seed: u64, out: &mut impl Write) -> io::Result<Run> {
 }
 
 fn trace_on(disks: Disks, theme: Theme, seed: u64, out: &mut impl Write) -> io::Result<Run> {
-    let (world, nemesis) = Nemesis::draw(seed, disks, theme);
+    let (world, nemesis) = draw(seed, disks, theme);
     play_traced(seed, world, nemesis.tick_us, |world| run_phases(disks, nemesis, world), out)
 }
 

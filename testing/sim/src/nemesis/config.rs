@@ -123,6 +123,7 @@ pub(super) fn conditions(tick_us: u64, rng: &mut Rng) -> Conditions {
         batch_percent: rng.pick(&[0, 0, 20, 80]),
         cpu: cpu(tick_us, rng),
         cold_cache_percent: rng.pick(&[0, 0, 30]),
+        miss_percent: 0,
         sparse_percent: rng.pick(&[0, 50]),
         are_clients_impatient: rng.percent(25),
         lateness_us: rng.percent(50).then_some(0),

@@ -29,8 +29,10 @@ pub struct Conditions {
     pub(crate) snapshot_failure_percent: u64,
     /// The chance that a host gathers more input before it lets its replica work.
     pub(crate) batch_percent: u64,
-    /// The share of the runs of scripts that cannot have anything from their own node's store, and of a leader's lookups that miss.
+    /// The share of the runs of scripts that cannot have anything from their own node's store.
     pub(crate) cold_cache_percent: u64,
+    /// The share of a leader's lookups that find their records only on disk.
+    pub(crate) miss_percent: u64,
     /// The share of the requests that are all that their clients wait for.
     pub(crate) sparse_percent: u64,
     /// Clients have been seen to time out.
@@ -60,7 +62,7 @@ impl Conditions {
 
     /// The same, with stores that keep nothing in memory. A fetch takes as long as [a leg of a walk](super::World::delay_walks).
     pub fn with_cold_stores(self) -> Self {
-        Self { cold_cache_percent: 100, ..self }
+        Self { miss_percent: 100, ..self }
     }
 
     /// The same, with clients that each have one request at a time.
@@ -99,7 +101,7 @@ impl Conditions {
     }
 
     pub(super) fn has_caches(&self) -> bool {
-        self.cold_cache_percent < 100
+        self.miss_percent < 100
     }
 
     pub(super) fn transit_us(&self, link: usize, kind: &'static str, rng: &mut Rng) -> u64 {

@@ -181,7 +181,7 @@ impl World {
         self.meter.most_unread = self.process(node).inputs.len().max(self.meter.most_unread);
         let (now_us, true_wall_us) = (self.now_us, self.true_wall_us());
         let is_full = self.now_us < self.machine(node).full_until_us;
-        let cold_percent = self.conditions.cold_cache_percent;
+        let cold_percent = self.conditions.miss_percent;
         let small_margin_bytes = self.machine(node).small_margin_bytes;
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         let mut replica = process.replica.borrow_mut();

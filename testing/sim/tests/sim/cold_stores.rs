@@ -96,3 +96,10 @@ fn requests_with_more_keys_than_a_cheap_fetch_holds_take_turns() -> TestResult {
     let reads: Vec<_> = (0..20).map(ask).collect::<TestResult<_>>()?;
     reads.into_iter().try_for_each(|read| expect(cluster, read, Some("old")))
 }
+
+#[test]
+fn no_seed_with_cold_stores_fails() {
+    let jobs = std::thread::available_parallelism().unwrap().min(8.try_into().unwrap());
+    let seeds = skein_sim::FIRST_COLD_SEED..skein_sim::FIRST_COLD_SEED + 1_000;
+    assert_eq!(skein_sim::sweep(seeds, jobs, skein_sim::run, |_| {}).failures, []);
+}
