@@ -12,9 +12,9 @@ A damaged table cannot be sent in a snapshot. So the replica that lags gets none
 
 ## Fix
 
-In part. A table's [parity](../parity.md) mends flipped bits, and up to 16 KiB in a row. That leaves wider damage, and tables that 0.2.0 has written.
+In part. A table's [parity](../parity.md) mends flipped bits, and up to 16 KiB in a row. The scrub [adds it](old-tables-lack-parity.md) to the tables of 0.2.0. That leaves wider damage.
 
-For those there is no fix yet. A wrong one would turn this wait into a loss. The damaged value is on no running disk, so any fix lets the shard move on without it. Nobody has yet shown how the dead replica's copy then stays usable.
+For that there is no fix yet. A wrong one would turn this wait into a loss. The damaged value is on no running disk, so any fix lets the shard move on without it. Nobody has yet shown how the dead replica's copy then stays usable.
 
 ## Test
 

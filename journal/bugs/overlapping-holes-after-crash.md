@@ -31,7 +31,7 @@ and not while another hole of that space has no patch.
 A peer that was stuck on a damaged token just after it had applied a `FLUSHALL` also refused, until a checkpoint that never came. A flush takes away only versions from before it, so the peer now
 shows any state from the flush on (`Memtable::history`). For tokens that is as before. For the other spaces memory has all records, and no run is read.
 
-Since then tables have got [parity](../parity.md), so a flipped bit or a bad sector makes no hole. With wider damage on every replica, or in tables that 0.2.0 has written, the shard still waits in these cases:
+Since then tables have got [parity](../parity.md), [also those of 0.2.0](old-tables-lack-parity.md), so a flipped bit or a bad sector makes no hole. With wider damage on every replica, the shard still waits in these cases:
 
 - The hole had the last write of a record, and every peer's replay needs a damaged record to work that out. After an `APPEND` the value is on no disk. After a `DEL`, or for one page of a collection whose other page the peers lack, it could be worked out, but is not.
 - Some range lies in a hole on every replica, in runs whose times overlap. Nobody can then list the keys that it had, even if each has a sound version somewhere.

@@ -54,6 +54,29 @@ fn a_cluster_that_was_killed_under_load_can_gain_and_lose_a_shard() {
 }
 
 #[test]
+fn tables_get_their_parity_without_any_write() {
+    let mut upgraded = Upgraded::open(archives("stopped").unwrap().last().unwrap(), 0);
+    let cluster = &upgraded.cluster;
+    // How many of its tables lack it, and how many have it.
+    let count = |id| {
+        let paths =
+            fs::read_dir(cluster.local.data_dir(id).join("store")).unwrap().flatten().map(|it| it.path());
+        let mut counts = [0; 2];
+        for file in paths.filter(|path| path.extension() == Some("table".as_ref())).flat_map(fs::read) {
+            counts[usize::from(skein_storage::parity_counterpart(&file, 0).is_some())] += 1;
+        }
+        counts
+    };
+    // The old files stay as spares for half a minute.
+    for id in cluster.ids() {
+        eventually("parity in some table", || count(id)[1] > 0);
+        eventually("parity in every table", || count(id)[0] == 0);
+    }
+    restart_all(cluster);
+    upgraded.check();
+}
+
+#[test]
 fn each_backup_is_restored_whole_and_the_export_imported() {
     for archive in archives("backed-up").unwrap() {
         let dir = tempfile::tempdir().unwrap();

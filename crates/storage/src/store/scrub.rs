@@ -1,9 +1,15 @@
-//! Scrubbing: periodically verifies every table on disk, to find corruption before a client does.
+//! Scrubbing: periodically verifies every table on disk, to find corruption before a client does. It also adds the parity that a table lacks.
+
+use std::sync::Arc;
 
 use skein_env::thread;
 use skein_env::time::{Duration, Instant};
 
+use super::encoding::SPACES;
 use super::reader::Reader;
+use super::run::RunWriter;
+use super::table::Table;
+use crate::{Error, files};
 
 /// Each table is verified as often as reading the whole store at this rate allows: every nine hours at 33 GB. So the cost
 /// is the same for any size, and a table that is soon compacted away is never read.
@@ -32,6 +38,37 @@ impl Reader {
             thread::sleep(time.saturating_sub(read_at.elapsed()));
             read_at = Instant::now();
         }));
+        if !table.has_parity() && table.damage().is_none() {
+            match self.add_parity(&table) {
+                Ok(()) | Err(Error::Damaged { .. } | Error::DiskFull { .. }) => {}
+                Err(error) => self.store.versions.fail(error),
+            }
+        }
         Some(table.bytes())
+    }
+
+    /// Replaces the table by one with the very same rows, so no horizon moves and no compaction has to start again. If the disk is
+    /// short of room, that is left to a later pass.
+    fn add_parity(&self, table: &Arc<Table>) -> Result<(), Error> {
+        let (versions, file_manager) = (&self.store.versions, &self.store.file_manager);
+        let has_room = |free_bytes| free_bytes > 4 * self.reclaim_bytes();
+        if versions.is_reclaiming() || !files::free_bytes(file_manager.folder()).into_iter().all(has_room) {
+            return Ok(());
+        }
+        let found = SPACES.into_iter().find_map(|space| {
+            let manifest = versions.manifest();
+            let run =
+                manifest.runs(space).iter().find(|run| run.tables.iter().any(|it| Arc::ptr_eq(it, table)))?;
+            Some((space, run.id, RunWriter::new(file_manager, manifest.seed, run.bytes())))
+        });
+        let Some((space, run, mut output)) = found else { return Ok(()) };
+        for block in table.blocks() {
+            for (key, value) in table.rows(space, block)? {
+                output.add(key.prefix, &key.name, &value)?;
+            }
+        }
+        output.finish_table()?;
+        output.run.tables.iter().try_for_each(|table| table.verify(|_| ()))?;
+        versions.commit_edit(|manifest| manifest.replace(space, run, table, output.run.tables)).map(drop)
     }
 }

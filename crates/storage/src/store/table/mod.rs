@@ -188,6 +188,15 @@ impl Table {
         self.bytes() + self.metadata.footer.parity().len() as u64
     }
 
+    /// Only a table that release 0.2.0 or an earlier one has written has none.
+    pub fn has_parity(&self) -> bool {
+        !self.metadata.footer.parity().is_empty()
+    }
+
+    pub fn blocks(&self) -> Range<usize> {
+        0..self.ends.len()
+    }
+
     /// Prefetches the bucket at which a lookup of `hash` begins, and the next one. One lookup in six goes on to the
     /// next, which with a dozen tables to check would be two misses in a row.
     #[inline]
