@@ -11,7 +11,7 @@ use std::time::Duration;
 use skein_data::{Key, Op, Part, Record, Space, View, Warm, Write};
 use skein_env::mpsc;
 use skein_env::thread;
-use skein_protocol::{Checkpoint, Delivery, Index, Stretch};
+use skein_protocol::{Checkpoint, Delivery, Index, Running, Stretch};
 use skein_storage::{Error, Skipped, StagedSnapshot, Writer};
 
 use crate::host::{Event, log_if_slow, park_for_good};
@@ -185,6 +185,13 @@ impl Applier<'_> {
     /// the store meanwhile.
     fn replay(&mut self, left: &[Delivery], part: &Part, batch: &Batch) -> Option<Vec<Write>> {
         let (delivery, backlog, mut shown_jobs) = (&left[0], &self.store.node.state().repair.backlog, None);
+        if let Some(writes) = self.force_apply.skip(delivery, part) {
+            if self.records {
+                self.recorder.leave_gap();
+            }
+            return Some(writes);
+        }
+        let _running = Running::enter(delivery.id);
         let replayed = loop {
             let replayed = delivery.try_apply(part, batch);
             if self.records && !batch.gave_up.get() {

@@ -116,6 +116,8 @@ pub enum Event {
     SmallMargin(u64),
     /// A read for a request takes long, or has ended.
     ReadsStuck(bool),
+    /// An operator has named these transactions to be skipped.
+    Skip(Vec<String>),
     /// A snapshot has been installed, or its transfer has failed.
     Snapshot(Option<Checkpoint>),
     /// A peer's message whose keys have been fetched from the disk.
@@ -147,6 +149,7 @@ impl Event {
             Self::Slack(has_slack) => replica.set_slack(has_slack),
             Self::SmallMargin(bytes) => replica.set_small_margin(bytes),
             Self::ReadsStuck(are_stuck) => replica.set_reads_stuck(are_stuck),
+            Self::Skip(ids) => replica.skip(ids),
             Self::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
             Self::Prefetched(from, message) => replica.handle_message(from, message),
             Self::Fetched(fetched) => replica.handle_fetched(*fetched),

@@ -126,6 +126,9 @@ impl Disk {
         thread::Builder::new()
             .name("log-writer".into())
             .spawn(move || log_writer::run(&view, &folder, log, &save_queue, watcher.thread()))?;
+        if force_apply.skipped().next().is_some() {
+            node.post(Event::Skip(force_apply.skipped().map(String::from).collect()));
+        }
         let (jobs, job_queue) = mpsc::channel();
         let view = store.clone();
         let applier = thread::Builder::new()

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{self, ErrorKind::NotFound};
 use std::path::Path;
 
-use skein_data::{Answer, Part, Space, Verdict, Write};
+use skein_data::{Answer, Applied, Part, Space, Verdict, Write};
 use skein_protocol::{Delivery, VerdictMismatch};
 
 /// The most keys that a message names.
@@ -15,7 +15,8 @@ const KEYS_NAMED: usize = 16;
 pub struct ForceApply(Vec<String>);
 
 impl ForceApply {
-    /// In the data folder. It lists the transactions to apply in spite of a mismatch, or says `all`.
+    /// In the data folder. It lists the transactions to apply in spite of a mismatch, or says `all`. One that follows `skip:`
+    /// is not run at all.
     pub const FILE: &str = "force-apply";
 
     /// Reads that file, if there is one.
@@ -33,6 +34,22 @@ impl ForceApply {
     /// Whether it turns the check off.
     pub(crate) fn covers_all(&self) -> bool {
         self.0.iter().any(|word| word == "all")
+    }
+
+    /// The ids of the transactions that must not be run.
+    pub(crate) fn skipped(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().filter_map(|word| word.strip_prefix("skip:"))
+    }
+
+    /// If this is one of them, all that it writes: its token, so that a resend does not run it again.
+    #[inline]
+    pub(crate) fn skip(&self, delivery: &Delivery, part: &Part) -> Option<Vec<Write>> {
+        let Delivery { id, proposed, decision, .. } = delivery;
+        self.skipped().find(|name| *name == format!("{id:?}"))?;
+        tracing::error!("skipped {}; its keys here are {}", name(delivery), list_keys(part));
+        let mut applied = Applied::of(proposed.own_verdict(decision).clone());
+        applied.settle(part, proposed.window, &decision.verdicts);
+        Some(applied.writes)
     }
 
     /// The writes to make, or a description of the mismatch at which to stop.
@@ -53,14 +70,17 @@ impl ForceApply {
     }
 }
 
-/// Names keys, and no values.
-fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
-    let Delivery { id, proposed, decision, .. } = delivery;
+fn name(Delivery { id, proposed, decision, .. }: &Delivery) -> String {
     let ended = match Answer::of(&decision.verdicts) {
         Answer::Committed(_) => "committed",
         Answer::Batch(_) => "is a batch",
         _ => "did not commit",
     };
+    format!("transaction {id:?}, which {ended} on shards {:?}", proposed.destinations)
+}
+
+/// Names keys, and no values.
+fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
     let found = match found {
         Verdict::Yes(_) | Verdict::SizesOnly(_) => "other replies".into(),
         Verdict::No(rejection) => format!("a rejection ({rejection:?})"),
@@ -73,15 +93,15 @@ fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
         Verdict::Batch(_) => "another result for one of its members".into(),
         Verdict::WrongGuess(_) => "another result of MSETNX".into(),
     };
+    let (name, keys) = (name(delivery), list_keys(part));
+    format!("this shard voted yes on {name}, but this replica's data gives {found}; its keys here are {keys}")
+}
+
+fn list_keys(part: &Part) -> String {
     let mut keys: Vec<_> = part.claims().iter().map(|(key, _)| format!("{key:?}")).collect();
     if keys.len() > KEYS_NAMED {
         keys[KEYS_NAMED] = format!("and {} more", keys.len() - KEYS_NAMED);
         keys.truncate(KEYS_NAMED + 1);
     }
-    format!(
-        "this shard voted yes on transaction {id:?}, which {ended} on shards {:?}, but this replica's data gives {found}; \
-         its keys here are {}",
-        proposed.destinations,
-        keys.join(", ")
-    )
+    keys.join(", ")
 }

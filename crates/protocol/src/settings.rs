@@ -53,6 +53,8 @@ pub struct Settings {
     pub level: skein_data::Level,
     /// A random number, which keeps this process's transaction ids apart from those of a history that was rolled back.
     pub id_salt: u64,
+    /// See [`Replica::skip`](crate::Replica::skip).
+    pub skipped: Vec<String>,
     /// Whether the founding shards serve no key before a restore has filled them.
     pub awaits_restore: bool,
     /// Whether any two nodes of the cluster have the same host.
@@ -94,6 +96,7 @@ impl Settings {
             required_moves: MapChanges::default(),
             level: skein_data::Level::NEWEST,
             id_salt: 0,
+            skipped: Vec::new(),
             awaits_restore: false,
             shares_hosts: true,
             spares_links: false,

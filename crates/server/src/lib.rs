@@ -57,3 +57,4 @@ pub use release::release;
 pub use run::{Spare, join, run};
 pub use seals::Seals;
 pub use security::Security;
+pub use skein_protocol::Running;

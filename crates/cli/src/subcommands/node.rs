@@ -66,7 +66,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let (thread, trace) = (std::thread::current(), Backtrace::capture());
         let trace =
             if trace.status() == BacktraceStatus::Captured { trace.to_string() } else { String::new() };
-        panic_log.write_last(&format!("thread '{}' {panic}\n{trace}", thread.name().unwrap_or("<unnamed>")));
+        let running =
+            skein_server::Running::current().map(|id| format!("it was running transaction {id:?}\n"));
+        let running = running.unwrap_or_default();
+        panic_log.write_last(&format!(
+            "thread '{}' {panic}\n{running}{trace}",
+            thread.name().unwrap_or("<unnamed>")
+        ));
         flush_before_end(&panic_log);
         shut_down_sockets();
         std::process::abort()

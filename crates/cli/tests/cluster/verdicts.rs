@@ -8,8 +8,8 @@ use std::time::Duration;
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 use skein_data::limits::MAX_VALUE_BYTES;
-use skein_data::{Key, Record, Value, Version};
-use skein_storage::{DataDir, Loaded};
+use skein_data::{Key, Record, Value, Version, Write};
+use skein_storage::{DataDir, Loaded, Reader};
 
 use crate::harness::{Cluster, dated, eventually, ok, text};
 use crate::limits::restart_all;
@@ -80,7 +80,10 @@ struct Sales {
 
 impl Sales {
     fn new() -> Self {
-        let cluster = Cluster::start(2);
+        Self::on(Cluster::start(2))
+    }
+
+    fn on(cluster: Cluster) -> Self {
         let (seats, wallet) = (["seat1", "seat2"].map(|name| cluster.key(0, name)), cluster.key(1, "wallet"));
         let sales = Self { cluster, seats, wallet };
         sales.seats.iter().for_each(|seat| sales.sell(seat));
@@ -99,18 +102,22 @@ impl Sales {
 
     /// Kills shard 0, and gives the seats to somebody else in these nodes' stores, with valid checksums.
     fn falsify(&self, ids: &[&str]) {
+        let record =
+            Record { value: Value::String("bob".into()), version: Version::default(), deadline_ms: None };
+        let writes =
+            Vec::from_iter(self.seats.iter().map(|seat| (Key::data(seat.clone()), Some(record.clone()))));
+        self.edit_stores(ids, |_| writes.clone());
+    }
+
+    fn edit_stores(&self, ids: &[&str], writes: impl Fn(&Reader) -> Vec<Write>) {
         let local = &self.cluster.local;
         SHARD_0.iter().for_each(|id| self.cluster.fault(Fault::Kill, id));
         for id in ids {
             let dir = DataDir::open(&local.data_dir(id), &local.config().cluster.to_string(), 0, id).unwrap();
             let (report, reports) = mpsc::channel();
-            let Loaded { mut writer, checkpoint, .. } =
+            let Loaded { mut writer, reader, checkpoint, .. } =
                 dir.load(1 << 20, move |saved| drop(report.send(saved))).unwrap();
-            let record =
-                Record { value: Value::String("bob".into()), version: Version::default(), deadline_ms: None };
-            writer.write(
-                self.seats.iter().map(|seat| (Key::data(seat.clone()), Some(record.clone()))).collect(),
-            );
+            writer.write(writes(&reader));
             writer.checkpoint(checkpoint);
             reports.recv().unwrap().unwrap();
         }
@@ -205,5 +212,90 @@ fn a_majority_that_stops_is_forced_past_all_mismatches_and_the_other_replica_is_
     }
     assert!(!sales.cluster.log("s0c").contains("forced past"));
     sales.rebuild("s0c");
+    sales.check();
+}
+
+impl Sales {
+    /// A hash on shard 0 whose pages are in every replica's checkpoint.
+    fn save_hash(&self) -> String {
+        let hash = self.cluster.key(0, "hash");
+        let fields = String::from_iter((0..2_000).map(|at| format!(" field:{at} {at}")));
+        assert_eq!(self.cluster.ask("s0a", &[format!("HSET {hash}{fields}")]), Reply::Integer(2_000));
+        self.cluster.wait_until(|status| {
+            status.shards[0]
+                .nodes
+                .iter()
+                .all(|node| node.status.as_ref().is_some_and(|it| it.store_bytes > 4_000))
+        });
+        hash
+    }
+
+    /// Kills shard 0, and takes those pages away. Any step on the hash then trips an assertion.
+    fn lose_pages(&self, hash: &str) {
+        let key = Key::data(hash.to_owned());
+        self.edit_stores(&SHARD_0, |store| {
+            let header = store.get(&key).unwrap().unwrap().value;
+            header.collection().unwrap().page_keys(&key).map(|page| (page, None)).collect()
+        });
+    }
+
+    /// Restarts shard 0's nodes and skips what their panics name, until each has logged that it skipped a transaction.
+    fn skip_what_panics(&self, provoke: impl Fn()) {
+        let (cluster, mut written) = (&self.cluster, String::new());
+        eventually("each replica to skip it", || {
+            let logs = SHARD_0.map(|id| cluster.log(id));
+            if !logs.iter().any(|log| log.contains("skipped transaction")) {
+                provoke();
+            }
+            let lines = logs.iter().flat_map(|log| log.lines());
+            let named = lines.filter_map(|line| line.strip_prefix("it was running transaction "));
+            let words = String::from_iter(named.map(|id| format!("skip:{id}\n")));
+            if words != written {
+                self.force_apply(&words);
+                SHARD_0.iter().for_each(|id| cluster.fault(Fault::Kill, id));
+                written = words;
+            }
+            for id in SHARD_0.iter().filter(|id| cluster.local.pid(id).is_none()) {
+                drop(cluster.local.fault(Fault::Restart, id));
+            }
+            logs.iter().all(|log| log.contains("skipped transaction"))
+                && cluster.local.status().unwrap().is_healthy()
+        });
+    }
+}
+
+#[test]
+fn a_committed_transaction_that_panics_at_each_replay_is_skipped() {
+    let sales = Sales::new();
+    let (cluster, hash, later) = (&sales.cluster, sales.save_hash(), sales.cluster.key(0, "later"));
+    let block = ["MULTI".into(), format!("ONCE {}", dated(&hash)), format!("HSET {hash} a 1"), "EXEC".into()];
+    let reply = cluster.ask("s1a", &block);
+    assert_eq!(cluster.ask("s1a", &[format!("SET {later} kept")]), ok());
+    sales.lose_pages(&hash);
+    sales.skip_what_panics(|| ());
+    assert_eq!(cluster.ask("s1a", &block), reply);
+    assert_eq!(cluster.ask("s1a", &[format!("GET {later}")]), text("kept"));
+    assert_eq!(cluster.ask("s1a", &[format!("DEL {hash}")]), Reply::Integer(1));
+    sales.check();
+}
+
+#[test]
+fn an_open_transaction_that_panics_at_each_leader_is_voted_down() {
+    // The followers get the proposal well before the leader can vote.
+    let sales = Sales::on(Cluster::start_like(Spec { delay: Some(DELAY), ..Spec::default() }, 2));
+    let (cluster, hash) = (&sales.cluster, sales.save_hash());
+    sales.lose_pages(&hash);
+    let block =
+        ["MULTI".into(), format!("HSET {hash} a 1"), format!("ADD {} -1", sales.wallet), "EXEC".into()];
+    sales.skip_what_panics(|| {
+        let status = cluster.local.status().unwrap();
+        let is_idle = status.nodes().flat_map(|node| &node.status).all(|it| it.open_transactions == 0);
+        let is_skipped = || SHARD_0.iter().any(|id| cluster.log(id).contains("skipped transaction"));
+        if let Some(leader) = status.leader(0).filter(|_| status.is_healthy() && is_idle) {
+            // The applier may be about to log it.
+            sleep(Duration::from_secs(1));
+            drop((!is_skipped()).then(|| cluster.connect(&leader.id).pipeline(&block)));
+        }
+    });
     sales.check();
 }

@@ -3,7 +3,7 @@
 //! Each run has an [allowance](Scheduler::allowance) from flow control. An open transaction that needs more is queued at the
 //! throttle, and takes the same [step](Scheduler::step) again when it is served.
 
-use skein_data::{Applied, Timestamp, TokenWindow, View, replay, run_within};
+use skein_data::{Applied, Rejection, StepError, Timestamp, TokenWindow, Verdict, View, replay, run_within};
 
 use super::flow::{LOGGING_FACTOR, PartCosts};
 use super::overlay::Located;
@@ -33,7 +33,7 @@ impl Scheduler {
         if self.throttle.holds(id) {
             return None;
         }
-        if let Some(applied) = self.run_by_slots(id, run) {
+        if let Some(applied) = self.run_by_slots(id, run).or_else(|| self.run_skipped(id, run, env)) {
             return Some(applied);
         }
         let decision = if let Run::Delivery(decision) = run { Some(decision) } else { None };
@@ -60,6 +60,20 @@ impl Scheduler {
             self.throttle.defer(id, None, decision.is_some() || known_bytes > allowance, env.cx);
         }
         applied
+    }
+
+    /// What stands in for the run of a transaction that is [skipped](crate::Replica::skip).
+    #[inline]
+    fn run_skipped(&self, id: TxnId, run: Run, env: &Env) -> Option<Applied> {
+        env.cx.settings.skipped.iter().find(|name| **name == format!("{id:?}"))?;
+        let Open { proposed, part, .. } = &self.open[&id];
+        let position = part.steps.first().map_or(0, |step| step.position);
+        Some(Applied::of(match run {
+            Run::Delivery(decision) => proposed.own_verdict(decision).clone(),
+            // A batch cannot be rejected as a whole.
+            _ if part.is_batch() => Verdict::Moved,
+            _ => Verdict::No(Rejection::Failed { position, error: StepError::TooExpensive }),
+        }))
     }
 
     /// Certifies a part that is a whole transaction, and works out its writes, unless that would cost more than `allowance`.

@@ -16,7 +16,7 @@ use super::flow::PartCosts;
 use super::overlay::RowId;
 use super::{Env, Scheduler};
 use crate::context::Context;
-use crate::{Effect, Fetch, Fetched, PreparedPart, TxnId};
+use crate::{Effect, Fetch, Fetched, PreparedPart, Running, TxnId};
 
 /// The others wait here, where those that are given up meanwhile cost no read.
 const MAX_CHEAP_FETCHES: usize = 16;
@@ -88,7 +88,7 @@ impl Scheduler {
         env: &mut Env,
         work: impl FnOnce(&mut Self, &mut Env) -> T,
     ) -> T {
-        let before = store.miss_count();
+        let (before, _running) = (store.miss_count(), Running::enter(id));
         let result = work(self, env);
         if store.miss_count() != before {
             self.set_aside(id, store, env.cx);

@@ -296,6 +296,12 @@ impl Replica {
         self.group.store.reading_since_us = are_stuck.then_some(self.cx.now_us);
     }
 
+    /// Has it never run the open transactions with these ids, since that panics. It votes against them, and delivers them without
+    /// their writes. That breaks the promises for one that has committed, so only an operator may ask for it.
+    pub fn skip(&mut self, ids: Vec<String>) {
+        self.cx.settings.skipped = ids;
+    }
+
     /// Whether most of its shard's disks are full.
     pub fn is_shard_full(&self) -> bool {
         self.group.full_disks.is_shard_full(&self.cx)
