@@ -1,12 +1,13 @@
-//! Far more bookings than slow disks can read the keys of.
+//! Far more bookings than slow disks can read the keys of, and a disk that cannot be read at all.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::process::Command;
 use std::thread;
 
 use rustix::fs::{Advice, fadvise};
-use skein_cluster::Spec;
 use skein_cluster::resp::Reply;
+use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use crate::harness::{Cluster, dated, eventually, ok, preloading, text};
 use crate::limits::restart_all;
@@ -104,4 +105,23 @@ fn cold_reads_never_stall_an_event_loop() {
             "an event loop has waited for the disk"
         );
     }
+}
+
+#[test]
+fn a_node_whose_disk_hangs_at_its_start_says_so() {
+    let cluster = &Cluster::start(1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    cluster.fault(Fault::Kill, "s0c");
+    // It reads this file last, and waits for a writer.
+    let pipe = cluster.local.data_dir("s0c").join("force-apply");
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    cluster.fault(Fault::Restart, "s0c");
+    cluster.wait_until(|status| {
+        status.nodes().flat_map(|node| &node.problem).any(|it| it.contains("still opening"))
+    });
+    let reply = cluster.connect("s0c").pipeline(&["SET seat bob"]).unwrap();
+    assert!(reply[0].is_error("REFUSED"), "{reply:?}");
+    fs::write(&pipe, "").unwrap();
+    cluster.wait_until(ClusterStatus::is_healthy);
+    assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ann"));
 }

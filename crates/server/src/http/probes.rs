@@ -4,15 +4,17 @@
 //! balancer, and the others keep serving the rest of the keys.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::{StatusCode, Uri};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use skein_protocol::Status;
 
 use crate::monitoring::Observer;
+use crate::stats::STILL_OPENING;
 
 /// 200 while the node is ready for clients.
 pub(super) const READINESS: &str = "/health";
@@ -57,6 +59,9 @@ pub(super) async fn wait_for_replica(
     next: Next,
 ) -> Response {
     while !is_probe(&request) && node.stats.loop_stats.lock().status.is_none() {
+        if request.uri().path() == "/status" && node.stats.opens_slowly.load(Relaxed) {
+            return (StatusCode::SERVICE_UNAVAILABLE, format!("it {STILL_OPENING}\n")).into_response();
+        }
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
     next.run(request).await

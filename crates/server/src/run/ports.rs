@@ -1,8 +1,10 @@
 //! Listens for clients and peers, and hands each connection to the thread that serves it.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::io::Errno;
@@ -24,6 +26,7 @@ use crate::monitoring::{Observer, overview};
 use crate::net::LinkTask;
 use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT, Purpose, ready};
 use crate::net::preauth::{self, BACKLOG, OTHER_USER, Rejection};
+use crate::stats::STILL_OPENING;
 
 /// Fails if another process answers as this node at its peer address. It waits for that name to be looked up.
 ///
@@ -52,6 +55,9 @@ const MAX_CLOSED: Duration = Duration::from_secs(10);
 
 /// How long the first clients wait for the node to hear the cluster's level. Commands of a later level are then refused until it has.
 const MAX_WAIT_FOR_LEVEL: Duration = Duration::from_secs(1);
+
+/// Clients wait this long for a node to open its data.
+const MAX_WAIT_FOR_DISK: Duration = Duration::from_secs(5);
 
 /// All of a node's ports.
 pub(super) struct Listeners {
@@ -87,6 +93,21 @@ enum ClientPort {
 }
 
 impl ClientPorts {
+    /// Stands in for a node that is opening its data. If that takes long, it tells each client so, and hangs up.
+    pub async fn refuse_if_slow(&self, node: &Observer) -> Infallible {
+        sleep(MAX_WAIT_FOR_DISK).await;
+        tracing::warn!("{STILL_OPENING}");
+        node.stats.opens_slowly.store(true, Relaxed);
+        let refuse = async |port: Option<&ClientPort>| {
+            let Some(ClientPort::Open(listener)) = port else { return io::Result::Ok(()) };
+            let listener = TcpListener::from_std(SockRef::from(listener).try_clone()?.into())?;
+            preauth::serve(listener, None, |tcp, _| refuse_client(tcp, node.keys.clone())).await;
+            Ok(())
+        };
+        _ = tokio::join!(refuse(Some(&self.plain)), refuse(self.cluster.as_ref()));
+        std::future::pending().await
+    }
+
     /// Opens them, if they are closed, once the replica has caught up, and accepts clients from then on.
     pub async fn serve(self, node: Arc<Observer>) {
         if matches!(self.plain, ClientPort::Closed(_)) {
@@ -201,18 +222,30 @@ async fn listen_again(address: SocketAddr, frontends: &Frontends) -> TcpListener
     }
 }
 
+fn explain(why: Rejection) -> Vec<u8> {
+    match why {
+        Rejection::NotTls => {
+            b"-ERR this node is locked; connect with TLS and a user's credentials\r\n".into()
+        }
+        Rejection::OtherUser => format!("-ERR {OTHER_USER}\r\n").into(),
+    }
+}
+
+async fn refuse_client(mut tcp: TcpStream, keys: Option<Arc<Keys>>) -> io::Result<()> {
+    _ = keys.is_some() && preauth::skip_proxy_header(&mut tcp).await?;
+    let mut stream = preauth::secure(keys.as_deref(), Port::Users, tcp, explain).await?;
+    stream.write_all(format!("-REFUSED this node {STILL_OPENING}\r\n").as_bytes()).await?;
+    stream.shutdown().await?;
+    // A close with unread requests would reset the connection, and the reply could be lost.
+    timeout(HANDSHAKE_TIMEOUT, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await?.map(drop)
+}
+
 async fn admit_client(
     mut tcp: TcpStream,
     opened_us: u64,
     keys: Option<Arc<Keys>>,
     frontends: Arc<Frontends>,
 ) -> io::Result<()> {
-    let explain = |why| match why {
-        Rejection::NotTls => {
-            b"-ERR this node is locked; connect with TLS and a user's credentials\r\n".into()
-        }
-        Rejection::OtherUser => format!("-ERR {OTHER_USER}\r\n").into(),
-    };
     let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
     // Without TLS, the session finds such a header.
     let is_proxied = keys.is_some() && preauth::skip_proxy_header(&mut tcp).await?;

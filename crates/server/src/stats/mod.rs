@@ -19,6 +19,8 @@ pub(crate) struct Stats {
     pub loop_stats: Mutex<LoopStats>,
     /// Whether the replica leads its shard. The event loop publishes a change at once.
     pub leads: AtomicBool,
+    /// Opening the log and the store has taken so long that nobody is kept waiting for it.
+    pub opens_slowly: AtomicBool,
     /// Its shard is leaving, and it serves no client any more.
     pub has_closed_clients: AtomicBool,
     /// A shard that is out of reach only from here.
@@ -42,3 +44,6 @@ impl Stats {
         self.loop_stats.lock().status.as_ref().map_or(0, |status| status.round_trip_us)
     }
 }
+
+/// What such a node [says](Stats::opens_slowly) until it has started.
+pub(crate) const STILL_OPENING: &str = "is still opening its log and its store; its disk is slow or hangs";
