@@ -139,6 +139,7 @@ async fn serve(
     let (replica, disk, reader) = tokio::select! {
         biased;
         opened = check_and_open(is_checked, &host, &dir, &folder, seals) => opened?,
+        never = clients.refuse_if_slow(&observer) => match never {},
         () = stopping::signalled(&mut signals) => return Ok(()),
     };
     let inboxes = (Inboxes { replica: inbox, links: link_inbox }, frontend_inboxes);
