@@ -16,18 +16,20 @@ because its predecessor may have voted. So it casts every such vote, and shard 0
 
 ## Fix
 
-Partial. Three rules keep such transactions from being inherited, or from committing. Each abandons only what could be abandoned before, so atomicity does not depend on them.
+Partial. Four rules keep such transactions from being inherited, or from committing. Each abandons only what could be abandoned before, so atomicity does not depend on them.
 
 - A shard with small disks votes after those with large ones, and abandons the attempt if their votes are larger than announced. That ends the case above.
 - A part that needs a date gives no vote to look at. So a new leader abandons one that it has inherited without its date, if another destination has small disks.
 - A shard with small disks runs each part before it proposes it. The large ones that have had no vote must fit in its margin together, so its own new leader inherits no more.
+- A large verdict must be announced before its part is proposed, and not only before its vote. That holds if another of its shards is known to be small. A small shard that knows of none risks one unannounced verdict at a time.
 
 Telling all shards of a small disk in advance would have been simpler, but shards that share no transaction must exchange no message.
 
 For what still gets through, the small shard delivers large replies only [as the earlier ones are forgotten](checkpoints-of-replies-use-up-the-reserve.md). That suffices while their delegates and their other shards are up:
 on real processes, with the case above, it then had room left and went on deleting.
 
-**What is left.** The small shard votes without waiting if the other has small disks too, or goes last for a hot key. It then gets as much as that one's margin holds, or all that it has inherited. Values may also grow between a proposal and its vote.
+**What is left.** The small shard votes without waiting if the other has small disks too, or goes last for a hot key. It then still gets large replies if the values grow between a proposal and its vote,
+or if a hot shard with large disks has had no proposal from it for 4 s.
 If the delegate or another shard is down, nothing is forgotten. The shard delivers one large reply a second, until its checkpoint no longer fits. With the delegate paused from the moment of the kill,
 it refused `DEL` in four runs of four, also once the delegate was back. It healed when space was added. Disks of at least 1 GiB have a margin of 64 MiB, and nothing is paced there.
 
@@ -36,10 +38,14 @@ That was left. The transactions have committed, so the shard can only store them
 ## Test
 
 `the_replies_of_inherited_transactions_count_against_a_small_margin` and `what_a_full_shard_has_inherited_keeps_no_key_locked` in `testing/sim/tests/sim/full_disks/inherited.rs`, and
-`a_small_disk_gets_none_of_the_large_replies_that_a_large_one_has_inherited` and `a_small_disk_inherits_no_more_than_its_margin_holds` for the three rules. The older tests now begin with one margin sixteen times as large, or nothing large would be inherited.
+`a_small_disk_gets_none_of_the_large_replies_that_a_large_one_has_inherited` and `a_small_disk_inherits_no_more_than_its_margin_holds` for the first three rules.
+`no_checkpoint_outgrows_the_margin_for_replies_that_were_large_when_proposed` has the fourth, and also the first staging of this bug, in which shard 1 has large disks.
+The older tests need one margin sixteen times as large, and values that grow, or nothing large would be inherited.
 `inherited_replies_fit_in_a_small_margin_while_their_delegate_is_away` is expected to fail.
 
 ## Cost
+
+A leader with large disks runs a part once more if it outputs values and has a shard with small ones.
 
 With disks under 1 GiB a leader runs each writing part once more, and a transaction that outputs values and also has a shard with large disks waits for that one to vote. Six clients made 3,400 of those in 4 s on 1 ms links, against 5,600, but that compares a debug build with a release on a busy machine.
 
@@ -56,6 +62,7 @@ These were considered, and not built:
 
 - Logging the announced sizes and the flag for a small disk. A successor could then tell at the final timestamp that no predecessor has cast this vote, and abandon. That would make atomicity depend on flow control.
 - Logging no outputs of other shards. A delegate could then no longer get the whole answer from any one shard, and tokens and large writes would still need the room. It changes both formats.
+- Lowering the part's logged quota of outputs to what was announced. A successor would then vote only sizes, also on values that have grown. But the quota also cuts batches and what stale scripts fetch, and those cannot say how much they need.
 - Letting the small shard vote last. Two small shards cannot both do so, and a new leader of the small shard still cannot abandon.
 
 ## Review

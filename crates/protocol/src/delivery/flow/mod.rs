@@ -12,7 +12,7 @@ mod slack;
 mod small_disks;
 mod throttle;
 
-use skein_data::{Control, View};
+use skein_data::{Control, ShardId, View};
 
 pub(super) use self::costs::{LOGGING_FACTOR, PartCosts};
 use self::lifetimes::ExpiryDebt;
@@ -53,7 +53,7 @@ impl Scheduler {
     pub(super) fn admission(
         &mut self,
         id: TxnId,
-        part: &PreparedPart,
+        (part, destinations): (&PreparedPart, &[ShardId]),
         store: &impl View,
         env: &Env,
     ) -> Result<Admission, Objection> {
@@ -79,7 +79,7 @@ impl Scheduler {
         if handling_bytes > allowance || env.group.must_pause_log(env.cx) {
             return Ok(Admission::Later);
         }
-        if !self.set_room_aside(id, part, store, env)? {
+        if !self.set_room_aside(id, (part, destinations), store, env)? {
             return Ok(Admission::Later);
         }
         self.throttle.charge(handling_bytes, env.cx);

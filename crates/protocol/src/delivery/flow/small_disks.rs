@@ -13,12 +13,13 @@
 //! large ones that the shard **keeps**, and lets more follow only as those go.
 //!
 //! A new leader cannot abandon what it has inherited. So a part is also run once before it is proposed, and those without a vote
-//! must fit in the margin together. And a shard with small disks votes after those with large ones, since their new leaders cast
+//! must fit in the margin together. Large verdicts must be announced by then.
+//! And a shard with small disks votes after those with large ones, since their new leaders cast
 //! votes unannounced. It can then still abandon the attempt.
 //!
 //! No delivery waits for room. It would keep its locks, and through the transactions behind it those of other shards.
 
-use skein_data::{Applied, Timestamp, Verdict, View, run_within};
+use skein_data::{Applied, ShardId, Timestamp, Verdict, View, run_within};
 
 use super::slack::Ration;
 use super::{Objection, PartCosts, Throttle};
@@ -61,12 +62,17 @@ impl Scheduler {
     pub(super) fn set_room_aside(
         &mut self,
         id: TxnId,
-        part: &PreparedPart,
+        (part, destinations): (&PreparedPart, &[ShardId]),
         store: &impl View,
         env: &Env,
     ) -> Result<bool, Objection> {
         let logs_little = || part.is_allowed_when_full() || part.control().is_some();
-        if !env.group.is_short_of_room(env.cx) || logs_little() {
+        let is_short = env.group.is_short_of_room(env.cx);
+        let meets_small_disk = logs_values(part)
+            && destinations
+                .iter()
+                .any(|&shard| shard != env.cx.me.shard && env.directory.has_small_disk(shard, env.cx));
+        if !(is_short || meets_small_disk) || logs_little() {
             return Ok(true);
         }
         let (limits, window) = (&env.cx.settings.limits, self.timekeeper.window(env.cx));
@@ -91,11 +97,17 @@ impl Scheduler {
         if let Some(notice) = part.lacks_room(id, bytes, env).filter(|_| part.program().is_none()) {
             return Err(Objection::no_room(notice));
         }
+        let set_aside = &mut self.room.set_aside;
+        set_aside.retain(|(id, _)| self.open.get(id).is_some_and(Open::may_be_abandoned));
+        // A small shard that this one has not heard of yet would not wait for its vote. So it risks only one such verdict.
+        if (meets_small_disk || !set_aside.is_empty())
+            && let Some(bytes) = unannounced_bytes(part, destinations, &run.verdict, env)
+        {
+            return Err(Objection::no_room(Notice::LargeReply(id, bytes)));
+        }
         if env.group.must_stop_growth(env.cx) {
             self.room.ration.take(part, bytes, env)?;
-        } else if bytes > limits.cheap_bytes {
-            let set_aside = &mut self.room.set_aside;
-            set_aside.retain(|(id, _)| self.open.get(id).is_some_and(Open::may_be_abandoned));
+        } else if is_short && bytes > limits.cheap_bytes {
             let taken_bytes: u64 = set_aside.iter().map(|(_, bytes)| bytes).sum();
             if taken_bytes > 0 && Some(taken_bytes + bytes) > env.group.full_disks.small_margin_bytes(env.cx)
             {
@@ -127,7 +139,7 @@ impl Scheduler {
     pub(in crate::delivery) fn objects_to_date(&self, id: TxnId, env: &Env) -> bool {
         let open = &self.open[&id];
         open.progress.is_inherited()
-            && open.logs_values()
+            && logs_values(&open.part)
             && open.others().any(|shard| env.directory.has_small_disk(shard, env.cx))
     }
 
@@ -180,14 +192,9 @@ impl Scheduler {
 }
 
 impl Open {
-    /// Whether the votes on it may carry values.
-    fn logs_values(&self) -> bool {
-        self.part.output_quota_bytes > Some(0) && !self.part.is_cross_shard_read
-    }
-
     /// Whether it should see the other shards' votes before it casts its own.
     pub(in crate::delivery) fn fears_large_votes(&self, env: &Env) -> bool {
-        self.logs_values()
+        logs_values(&self.part)
             && env.group.is_short_of_room(env.cx)
             && self.others().any(|shard| !env.directory.has_small_disk(shard, env.cx))
     }
@@ -195,7 +202,7 @@ impl Open {
     /// Whether the other shards have cast larger votes than this one is ready for.
     fn has_unannounced_votes(&self, id: TxnId, env: &Env) -> bool {
         let expected_bytes = u64::from(self.part.announced.others_bytes) + env.cx.settings.limits.cheap_bytes;
-        self.logs_values()
+        logs_values(&self.part)
             && env.group.is_short_of_room(env.cx)
             && env.learner.others_votes_bytes(id) > expected_bytes
     }
@@ -208,10 +215,25 @@ impl Open {
     /// The size of this verdict, if it is more than another shard's small disks expect. Unannounced verdicts are cheap in sum.
     fn unannounced_bytes(&self, verdict: &Verdict, env: &Env) -> Option<u32> {
         let meets_small_disk = self.others().any(|shard| env.directory.has_small_disk(shard, env.cx));
-        let bytes = meets_small_disk.then(|| self.part.logged_bytes(verdict))?;
-        let share_bytes = env.cx.settings.limits.cheap_bytes / self.others().count() as u64;
-        (bytes > share_bytes.max(self.part.announced.own_bytes.into())).then_some(bytes as u32)
+        meets_small_disk.then(|| unannounced_bytes(&self.part, &self.proposed.destinations, verdict, env))?
     }
+}
+
+/// Whether the votes on a part's transaction may carry values.
+fn logs_values(part: &PreparedPart) -> bool {
+    part.output_quota_bytes > Some(0) && !part.is_cross_shard_read
+}
+
+fn unannounced_bytes(
+    part: &PreparedPart,
+    destinations: &[ShardId],
+    verdict: &Verdict,
+    env: &Env,
+) -> Option<u32> {
+    let share_bytes =
+        env.cx.settings.limits.cheap_bytes.checked_div(destinations.len().checked_sub(1)? as u64)?;
+    let bytes = part.logged_bytes(verdict);
+    (bytes > share_bytes.max(part.announced.own_bytes.into())).then_some(bytes as u32)
 }
 
 impl Throttle {

@@ -16,8 +16,13 @@ fn inherit(
     let mut cluster = small_disk()?;
     cluster.ask("s1a", "set t1 a for 900000")?;
     roomier.map(node).transpose()?.inspect(|&node| cluster.world.shrink_disk(node, 16 * MARGIN_BYTES));
-    cluster.run(1_000 * DELAY_US)?;
+    // Shard 1 forgets that shard 0 is small.
+    cluster.run(5_000 * DELAY_US)?;
     cluster.world.hold(node(other)?, node(leader)?, 20 * DELAY_US);
+    if steps == GROWING_REPLY {
+        cluster.ask("s2a", &format!("set w0 a, set g1 {0}, set h1 {0}", "v".repeat(25_000)))?;
+        cluster.run(2 * DELAY_US)?;
+    }
     for n in 0..4 {
         cluster.ask("s2b", &steps.replace('#', &n.to_string()))?;
     }
@@ -44,10 +49,12 @@ fn count_delivered(cluster: &mut TestCluster) -> TestResult<usize> {
 }
 
 const LARGE_REPLY: &str = "set k#n0 a, get x1, get y1";
+/// Its keys are still missing when it is proposed, and large when its turn comes.
+const GROWING_REPLY: &str = "set k#n0 a, get g1, get h1";
 
 /// The largest checkpoint while shard 0 delivers large replies whose votes a new leader of shard 1 has cast.
 fn inherited_checkpoint_bytes(delegate_pauses: bool) -> TestResult<u64> {
-    let mut cluster = inherit(LARGE_REPLY, ["s1a", "s0a"], delegate_pauses, Some("s1b"))?;
+    let mut cluster = inherit(GROWING_REPLY, ["s1a", "s0a"], delegate_pauses, Some("s1b"))?;
     let largest_bytes =
         (0..300).try_fold(0, |most, _| checkpoint_bytes(&mut cluster).map(|it| it.max(most)))?;
     ensure(count_delivered(&mut cluster)? == 4, "that a key stays locked")?;
@@ -68,6 +75,21 @@ fn a_small_disk_gets_none_of_the_large_replies_that_a_large_one_has_inherited() 
         cluster.run(6_000 * DELAY_US)?;
         let bytes = checkpoint_bytes(&mut cluster)?;
         ensure(bytes <= MARGIN_BYTES && count_delivered(&mut cluster)? == 0, (steps, bytes))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_checkpoint_outgrows_the_margin_for_replies_that_were_large_when_proposed() -> TestResult {
+    for (roomier, delegate_pauses) in [None, Some("s1b")].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut cluster = inherit(LARGE_REPLY, ["s1a", "s0a"], delegate_pauses, roomier)?;
+        for _ in 0..300 {
+            let bytes = checkpoint_bytes(&mut cluster)?;
+            ensure(bytes <= MARGIN_BYTES, (roomier, delegate_pauses, bytes))?;
+        }
+        count_delivered(&mut cluster)?;
+        ensure(!is_refused(&mut cluster, "s2a", "delete x0")?, "no delete")?;
     }
     Ok(())
 }
@@ -94,14 +116,16 @@ fn inherited_replies_fit_in_a_small_margin_while_their_delegate_is_away() {
 /// A delivery that waited for room would keep those behind it from voting, and so their keys on shard 1 locked.
 #[test]
 fn what_a_full_shard_has_inherited_keeps_no_key_locked() -> TestResult {
-    let mut cluster =
-        inherit("set k#n0 a, append x0 a, append y0 a, set k#n1 a", ["s0a", "s1a"], false, Some("s0b"))?;
-    cluster.run(6_000 * DELAY_US)?;
-    assert_eq!(count_delivered(&mut cluster)?, 4);
-    for steps in ["get k0n1, get k1n1, get k2n1, get k3n1", "delete x0", "flush"] {
-        let ticket = cluster.ask("s2a", steps)?;
-        cluster.run(1_000 * DELAY_US)?;
-        ensure(cluster.committed_after_us(ticket).is_ok(), steps)?;
+    for roomier in [Some("s0b"), None] {
+        let mut cluster =
+            inherit("set k#n0 a, append x0 a, append y0 a, set k#n1 a", ["s0a", "s1a"], false, roomier)?;
+        cluster.run(6_000 * DELAY_US)?;
+        assert_eq!(count_delivered(&mut cluster)?, if roomier.is_some() { 4 } else { 1 });
+        for steps in ["get k0n1, get k1n1, get k2n1, get k3n1", "delete x0", "flush"] {
+            let ticket = cluster.ask("s2a", steps)?;
+            cluster.run(1_000 * DELAY_US)?;
+            ensure(cluster.committed_after_us(ticket).is_ok(), steps)?;
+        }
     }
     Ok(())
 }
