@@ -247,6 +247,13 @@ impl Replica {
         });
     }
 
+    /// An [`Effect::Fetch`] has found this.
+    pub fn handle_fetched(&mut self, fetched: crate::Fetched) {
+        if let Some(scheduler) = &mut self.scheduler {
+            scheduler.on_fetched(fetched, &mut self.cx);
+        }
+    }
+
     /// An [`Effect::Walk`] has found this.
     pub fn handle_walked(&mut self, chunk: &ScanChunk, walked: WalkResult) {
         if self.may_have_dropped(chunk) {
@@ -287,6 +294,12 @@ impl Replica {
     /// Says whether the host's reads of the store, which requests wait for, have stopped making progress.
     pub fn set_reads_stuck(&mut self, are_stuck: bool) {
         self.group.store.reading_since_us = are_stuck.then_some(self.cx.now_us);
+    }
+
+    /// Has it never run the open transactions with these ids, since that panics. It votes against them, and delivers them without
+    /// their writes. That breaks the promises for one that has committed, so only an operator may ask for it.
+    pub fn skip(&mut self, ids: Vec<String>) {
+        self.cx.settings.skipped = ids;
     }
 
     /// Whether most of its shard's disks are full.

@@ -63,12 +63,13 @@ pub(super) struct TableMetadata {
     salt: u64,
 }
 
-/// Whether a lookup may wait for the disk. All but `Wait` skip a large row.
+/// Whether a lookup may wait for the disk. All but `Wait` and `CachedOfAnySize` skip a large row.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum ReadMode {
     Wait,
     WaitIfSmall,
     CachedOnly,
+    CachedOfAnySize,
     /// Like `CachedOnly`, but also starts reading the missing block in the background.
     ReadAhead,
 }
@@ -103,7 +104,8 @@ impl LookupError {
 impl ReadMode {
     /// Fails if this many bytes are too many to copy.
     pub fn allows(self, bytes: usize) -> Result<(), LookupError> {
-        let is_allowed = self == Self::Wait || bytes as u64 <= CHEAP_COST_BYTES;
+        let is_allowed =
+            matches!(self, Self::Wait | Self::CachedOfAnySize) || bytes as u64 <= CHEAP_COST_BYTES;
         if is_allowed { Ok(()) } else { Err(LookupError::Skipped(Skipped::Large)) }
     }
 }
@@ -184,6 +186,15 @@ impl Table {
     /// The same with its parity.
     pub fn bytes_with_parity(&self) -> u64 {
         self.bytes() + self.metadata.footer.parity().len() as u64
+    }
+
+    /// Only a table that release 0.2.0 or an earlier one has written has none.
+    pub fn has_parity(&self) -> bool {
+        !self.metadata.footer.parity().is_empty()
+    }
+
+    pub fn blocks(&self) -> Range<usize> {
+        0..self.ends.len()
     }
 
     /// Prefetches the bucket at which a lookup of `hash` begins, and the next one. One lookup in six goes on to the
@@ -268,7 +279,7 @@ impl Table {
     }
 
     fn read(&self, bytes: &mut [u8], offset: u64, mode: ReadMode) -> Result<(), LookupError> {
-        if matches!(mode, ReadMode::CachedOnly | ReadMode::ReadAhead)
+        if matches!(mode, ReadMode::CachedOnly | ReadMode::CachedOfAnySize | ReadMode::ReadAhead)
             && let Some(was_cached) = self.handle.read_if_cached(bytes, offset)
         {
             if !was_cached && mode == ReadMode::ReadAhead {
