@@ -40,6 +40,7 @@ mod instants;
 mod job_queues;
 mod lagging_replicas;
 mod late_writes;
+mod listings;
 mod load;
 mod moves;
 mod mutants;
