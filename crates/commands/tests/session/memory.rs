@@ -111,7 +111,7 @@ impl Memory {
 
 fn assert_within_limits(Transaction { steps, token }: &Transaction) {
     assert!(token.is_some() || !steps.is_empty(), "an empty transaction left the session");
-    let is_of_procedure = |position: u32| position.trailing_ones() >= 14;
+    let is_of_procedure = |position: u32| position.trailing_ones() >= 14 + 2 * (position >> 31);
     let counted = steps
         .iter()
         .filter(|it| !(is_of_procedure(it.position) && matches!(it.op, skein_data::Op::Expect(_))));
