@@ -1,6 +1,6 @@
 # Dramatiq never runs the jobs of a worker that has died
 
-Status: open. Found by a model testing job frameworks. 0.2.0 has it too.
+Status: fixed at level 3. Found by a model testing job frameworks. 0.2.0 has it too.
 
 ## How it showed
 
@@ -8,12 +8,26 @@ With Dramatiq 2.2.1, none of the five jobs of a killed worker ran again. They st
 
 ## Cause
 
-Its script requeues those jobs, and then calls `KEYS`, which a script may not. The error undoes the script, so the next maintenance meets the same.
+Its script requeues those jobs, and then calls `KEYS`, which a script could not. The error undoes the script, so the next maintenance meets the same.
 
 ## Fix
 
-None yet. A script would have to read the list of a slot's keys, and hold it until its commit.
+A script may call `KEYS`. Its node has the leaders watch the pattern, walks over the keys, and runs the script again with a test of each name that it found. Once the transaction holds all its locks,
+each leader checks that no other key has matched since the watch began. If it cannot tell, as after a failover or a move, it abandons the transaction, and the script searches again.
+
+| Option | Why not |
+| --- | --- |
+| Answer from a client's `KEYS`, unchecked | Two scripts could each find no key, and both create one. |
+| Lock the slots, and list them in the vote | Every replica would walk its store to repeat the vote, and a transaction in doubt would stop all writers. |
+| Count each shard's creations of keys | Any new key would make the script stale, so it would never commit on a busy cluster. |
+| Let a watch forget a key once that is deleted | A key that is renamed to a shard which has checked already would be missed on both. |
+
+The first version answered a script that did nothing but call `KEYS` with an empty list: it had read no record, and so passed for confirmed.
+
+## Cost
+
+A script with `KEYS` takes a round for the watch, the walk, and a dated commit, and shares no transaction with its pipeline. For a minute afterwards, those leaders compare each written name with the watched patterns.
 
 ## Test
 
-`testing/known-bugs/dramatiq-never-recovers-a-dead-workers-jobs.py` makes that call, and is expected to fail.
+`listings.rs` in `crates/commands/tests/session` and in `testing/sim/tests/sim`, the mutants of `listings.toml`, and on real processes `scripts_that_list_keys_see_each_others_through_a_move_and_a_failover`.

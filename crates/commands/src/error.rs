@@ -94,6 +94,13 @@ pub(crate) enum Error {
     )]
     TransactionTooLarge,
     #[error(
+        "ERR transaction is too large: a script may have {MAX_TRANSACTION_BYTES} bytes of keys and values, and {} bytes \
+         with {} more for each operation; split it",
+        skein_data::script::Recorder::MAX_COST_BYTES,
+        skein_data::limits::RECORD_COST_BYTES
+    )]
+    ScriptHasTooManySteps,
+    #[error(
         "ERR reply is too large: the limit is {MAX_OUTPUT_BYTES} bytes; read fewer keys at once, or use HSCAN"
     )]
     OutputTooLarge,

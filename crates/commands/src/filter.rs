@@ -22,7 +22,7 @@ impl Filter {
     /// The slot of all keys that can match, if the pattern has a whole `{tag}` before its first special character. After
     /// a wildcard it would not be enough, because only the first braces in a key count.
     pub fn only_slot(&self) -> Option<u16> {
-        let literal = self.pattern.as_ref()?.split(|byte| b"*?[\\".contains(byte)).next()?;
+        let literal = Glob::prefix(self.pattern.as_ref()?);
         let after_brace = literal.splitn(2, |&byte| byte == b'{').nth(1)?;
         let has_tag = after_brace.iter().position(|&byte| byte == b'}')? > 0;
         has_tag.then(|| slot_of(literal))

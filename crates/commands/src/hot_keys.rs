@@ -36,7 +36,7 @@ impl KeyRecords {
         [(key, &self.record)].into_iter().chain(&self.pages)
     }
 
-    fn size_bytes(&self, key: &Key) -> u64 {
+    pub fn size_bytes(&self, key: &Key) -> u64 {
         self.all(key).map(|(key, record)| Cost::of(key, record.as_ref()).bytes).sum()
     }
 }

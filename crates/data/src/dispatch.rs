@@ -2,6 +2,7 @@
 
 use crate::executor::{Executor, format_integer};
 use crate::limits::{MAX_COST_BYTES, MAX_OUTPUT_BYTES};
+use crate::op::Listing;
 use crate::record::{counter, string};
 use crate::write_set::WriteSet;
 use crate::{Condition, ExpiryOp, Key, Op, Output, Part, Rejection, Step, StepError, Value, View};
@@ -177,6 +178,10 @@ impl<V: View> Executor<'_, V> {
                 self.written.insert(key, None);
                 return Ok(None);
             }
+            Op::Listing(listing) => match **listing {
+                Listing::Watch(_) => Output::Integer(self.timestamp.counter as i64),
+                Listing::Check { .. } => return Ok(None),
+            },
             // The host takes the snapshot, and reads the legs.
             Op::Walk(_) => return Ok(None),
         }))

@@ -50,6 +50,11 @@ impl Eval {
         }
     }
 
+    /// Whether it may have as many steps as a shard can afford, and not just as many as a block.
+    pub fn is_bound_by_cost(&self) -> bool {
+        !self.is_procedure && !self.is_merged && self.level >= Level::THIRD
+    }
+
     /// The [cost](crate::Cost) that takes about as long as this many steps of the interpreter.
     pub const fn work_bytes(steps: u64) -> u64 {
         4 * steps

@@ -57,6 +57,11 @@ impl Glob {
         glob
     }
 
+    /// The part of a pattern before its first special character. Every match begins with that.
+    pub fn prefix(pattern: &[u8]) -> &[u8] {
+        pattern.split(|byte| b"*?[\\".contains(byte)).next().unwrap_or_default()
+    }
+
     /// Whether all of `text` matches.
     pub fn matches(&self, text: &[u8]) -> bool {
         if self.last < 64 { self.run::<1>(text) } else { self.run::<STATE_WORDS>(text) }

@@ -77,6 +77,8 @@ pub enum Op {
     Control(Box<Control>),
     /// Sends a message to a channel's subscribers, if the transaction takes effect.
     Publish(Box<Publish>),
+    /// A step for a script's `KEYS`. Its key is one of the only slot that can match, or else [`Key::all`](crate::Key::all).
+    Listing(Box<Listing>),
 }
 
 impl Op {
@@ -106,6 +108,7 @@ impl Op {
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
             Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) | Self::Token(_) => true,
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => false,
+            Self::Listing(_) => false,
             Self::Control(control) => !control.is_mark(),
             Self::Publish(_) => true,
             Self::Expiry(op) => !op.only_reads(),
@@ -133,7 +136,7 @@ impl Op {
         match self {
             Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) | Self::RequireBefore(_) => true,
             Self::Exists | Self::Type | Self::Length | Self::Version | Self::Walk(_) => true,
-            Self::Inspect(_) => true,
+            Self::Inspect(_) | Self::Listing(_) => true,
             // A full shard must still be able to give slots away.
             Self::Control(control) => !matches!(control.action, ControlOp::Load { .. } | ControlOp::Fill(..)),
             Self::Expiry(op) => op.only_reads() || matches!(**op, ExpiryOp::Expire(_)),
@@ -151,6 +154,7 @@ impl Op {
             Self::Set(value) | Self::Append(value) | Self::Fail(value) => value.len(),
             Self::Return(output) => output.payload_bytes(),
             Self::Publish(publish) => publish.message.len(),
+            Self::Listing(listing) => listing.payload_bytes(),
             Self::Eval(eval) => eval.size_bytes(),
             Self::Control(control) => control.rows().map_or(0, |rows| rows.cost().bytes as usize),
             Self::Expiry(op) => match &**op {
@@ -207,4 +211,35 @@ pub struct Publish {
     pub is_sharded: bool,
     /// The step's output.
     pub receivers: u32,
+}
+
+/// The steps by which shards vouch for what `KEYS` has told a script.
+///
+/// Its node first has the leaders **watch** the pattern, and then walks over the keys. The script's run tests whether each name
+/// that was found exists, like any other read. What remains is that no further key matches. Each leader **checks** that against
+/// the writes which it has seen since the watch began, while the transaction holds its locks on all shards.
+///
+/// Such steps come first in their part. They need level 3. This is a stored format: add variants only at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Listing {
+    /// Has the leader watch this pattern. Outputs the counter of the transaction's timestamp.
+    Watch(Blob),
+    /// Has the leader abandon the transaction, unless it knows that no other key matches. No output.
+    Check {
+        /// What was watched.
+        pattern: Blob,
+        /// The output of that watch.
+        since: u64,
+        /// What a walk has found after it, in order.
+        names: Vec<Blob>,
+    },
+}
+
+impl Listing {
+    fn payload_bytes(&self) -> usize {
+        match self {
+            Self::Watch(pattern) => pattern.len(),
+            Self::Check { pattern, names, .. } => names.iter().chain([pattern]).map(|it| it.len()).sum(),
+        }
+    }
 }

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use crate::eval::Eval;
 use crate::expected::Expected;
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_PART_WHEN_FULL_BYTES};
+use crate::op::Listing;
 use crate::step::LONG_KEY_BYTES;
 use crate::{ExpiryOp, Key, KeySource, Op, Precision, ShardId, SlotMap, Space, Step, Token};
 
@@ -105,6 +106,21 @@ impl Part {
         self.steps.iter().enumerate().filter_map(shows).max()
     }
 
+    /// Its steps for `KEYS`. Only a run that is bound to be stale has any behind other steps, and those do not count.
+    #[inline]
+    pub fn listings(&self) -> impl Iterator<Item = (&Key, &Listing)> {
+        self.steps.iter().map_while(|step| match &step.op {
+            Op::Listing(listing) => Some((&step.key, &**listing)),
+            _ => None,
+        })
+    }
+
+    /// Whether it has a [`Listing::Check`].
+    #[inline]
+    pub fn has_listed_keys(&self) -> bool {
+        self.listings().any(|(_, listing)| matches!(listing, Listing::Check { .. }))
+    }
+
     /// Whether it removes all of its shard's keys, and so conflicts with everything there.
     pub fn flushes(&self) -> bool {
         self.steps.iter().any(|step| matches!(step.op, Op::Flush))
@@ -115,7 +131,8 @@ impl Step {
     /// Its key, if running it reads that.
     #[inline]
     pub fn lookup(&self) -> Option<&Key> {
-        let is_blind = matches!(self.op, Op::Set(_) | Op::Flush | Op::Walk(_) | Op::Control(_));
+        let is_blind =
+            matches!(self.op, Op::Set(_) | Op::Flush | Op::Walk(_) | Op::Control(_) | Op::Listing(_));
         (self.op.uses_key() && !is_blind).then_some(&self.key)
     }
 
@@ -146,6 +163,7 @@ impl Step {
         match &self.op {
             Op::Control(control) => control.shards(),
             Op::Flush => slots.active().collect(),
+            Op::Listing(_) if self.key.space == Space::All => slots.active().collect(),
             Op::Walk(walk) if walk.source == KeySource::NewSnapshot => walk.shards(slots),
             Op::Walk(walk) => vec![slots.owner(walk.slot())],
             _ => vec![slots.shard_of(&self.key.name)],

@@ -22,6 +22,7 @@ mod vm;
 pub use api::{Budget, Failure, Host, Invocation, Stop, sha1};
 pub use meter::ignore_cpu_time;
 pub use number::write_general;
+pub use source::compile_steps;
 
 /// Runs a script, and appends its return value to `reply` as RESP3. A failure appends nothing.
 ///

@@ -6,7 +6,7 @@ use std::thread;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{ClusterStatus, Fault};
 
-use crate::harness::{Cluster, TIMEOUT, dated, eventually, ok, text};
+use crate::harness::{Cluster, TIMEOUT, dated, eventually, ok, skein, succeeds, text};
 
 /// Spaces separate the words of a command, so these have tabs.
 const COUNT: &str = "local\tn=(redis.call('GET',KEYS[1])or\t0)+1\tredis.call('SET',KEYS[1],n)\treturn\tn";
@@ -156,4 +156,38 @@ fn a_script_of_several_shards_can_read_more_than_its_share_from_one() {
     (0..4).for_each(|field| answer(format!("HSET {hash} {field} {value}"), 1));
     let script = "redis.call('MSET',KEYS[2],1,KEYS[3],1)\treturn#redis.call('HVALS',KEYS[1])";
     answer(format!("EVAL {script} 3 {hash} {b} {c}"), 4);
+}
+
+/// Each call names a new key after how many there are. Another client's key is never among those that it reads or writes.
+#[test]
+fn scripts_that_list_keys_see_each_others_through_a_move_and_a_failover() {
+    let cluster = Cluster::start(2);
+    let mut counts = [Vec::new(), Vec::new()];
+    let faults: [&dyn Fn(); 2] =
+        [&|| _ = succeeds(&mut skein(cluster.local.dir(), "move --slots 2000-5999 --to 1")), &|| {
+            cluster.fault(Fault::Kill, "s1a")
+        }];
+    for (phase, fault) in faults.into_iter().enumerate() {
+        thread::scope(|scope| {
+            let clients = [(0, "s0a"), (0, "s1b"), (1, "s0b"), (1, "s1c")].map(|(kind, id)| {
+                let (cluster, prefix) = (&cluster, ["job", "{b}job"][kind]);
+                let call = move |call| {
+                    let name = format!("{prefix}:{phase}:{id}:{call}");
+                    let script =
+                        format!("EVAL redis.call('SET','{name}',1)return#redis.call('KEYS','{prefix}*') 0");
+                    match cluster.ask(id, &once(&dated(name), &script)) {
+                        Reply::Array(replies) if let [_, Reply::Integer(count)] = replies[..] => count,
+                        other => panic!("{other:?}"),
+                    }
+                };
+                (kind, scope.spawn(move || Vec::from_iter((0..10).map(call))))
+            });
+            fault();
+            clients.into_iter().for_each(|(kind, client)| counts[kind].extend(client.join().unwrap()));
+        });
+    }
+    for mut counts in counts {
+        counts.sort_unstable();
+        assert_eq!(counts, Vec::from_iter(1..=40));
+    }
 }

@@ -110,7 +110,7 @@ fn narrow(plan: &Plan, filter: &Filter, names_wanted: Option<u32>) -> Result<Wal
     })
 }
 
-pub(super) fn pattern(word: &[u8]) -> Result<Blob, Error> {
+pub(crate) fn pattern(word: &[u8]) -> Result<Blob, Error> {
     if word.len() > MAX_PATTERN_BYTES {
         return Err(Error::Invalid("pattern is too large: the limit is 256 bytes"));
     }

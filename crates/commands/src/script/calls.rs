@@ -1,15 +1,17 @@
 //! `redis.call`: a script's commands go through the same table and the same planners as a client's.
 
 use skein_data::script::{Eval, Recorder};
-use skein_data::{Output, Step};
+use skein_data::{Level, Output, Step};
 use skein_lua::{Host, Stop};
 
 use super::counts::Counts;
+use super::listings::Patterns;
 use super::position::call_position;
 use crate::Args;
 use crate::error::{Error, quote};
 use crate::family::channels::publish;
 use crate::family::connection::{self, Database};
+use crate::family::scan::pattern;
 use crate::limits::is_too_long;
 use crate::login::Login;
 use crate::one_clock::OneClock;
@@ -38,6 +40,7 @@ pub(super) struct Calls<'r, 'a> {
     outputs: Vec<(u32, Output)>,
     pub has_read_time: bool,
     counts: &'r mut Counts,
+    patterns: &'r mut Patterns,
     /// A call would have gone otherwise at a higher level.
     pub lacks_level: bool,
     /// The error that has stopped the script.
@@ -97,6 +100,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         clock: &'r mut OneClock<'a>,
         unix_us: u64,
         counts: &'r mut Counts,
+        patterns: &'r mut Patterns,
     ) -> Self {
         let (plan, outputs) = (Plan::for_block(0), Vec::new());
         Self {
@@ -113,9 +117,15 @@ impl<'r, 'a> Calls<'r, 'a> {
             outputs,
             has_read_time: false,
             counts,
+            patterns,
             lacks_level: false,
             fatal: None,
         }
+    }
+
+    /// That of the current call.
+    fn position(&self) -> u32 {
+        call_position(self.position, self.count, self.eval.is_bound_by_cost())
     }
 
     fn dispatch(&mut self, words: Args, out: &mut Writer) -> Result<(), Error> {
@@ -133,10 +143,18 @@ impl<'r, 'a> Calls<'r, 'a> {
                 self.run(|plan, args| publish(plan, kind, args, receivers), args, out)?
             }
             (Action::Procedure(parse), ..) => {
-                let (Procedure { shape, body, .. }, position) =
-                    (parse(args)?, call_position(self.position, self.count));
+                let (Procedure { shape, body, .. }, position) = (parse(args)?, self.position());
                 let mut data = Access { recorder: self.recorder, position, level: self.eval.level };
                 shape.write(&[(position, body(&mut data)?)], out);
+            }
+            // This has the pipeline run it alone, so that no neighbour waits for its search.
+            (_, _, "keys") if self.eval.level >= Level::THIRD && self.eval.is_merged => {
+                return Err(Error::TransactionTooLarge);
+            }
+            (_, _, "keys") if self.eval.level >= Level::THIRD => {
+                let position = self.position();
+                let names = self.patterns.keys(pattern(args[0])?, position, self.recorder)?;
+                names.iter().fold(out.array(names.len()), |out, name| out.bulk(name));
             }
             (_, _, "time") => {
                 self.has_read_time = true;
@@ -177,6 +195,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         args: Args,
         out: &mut Writer,
     ) -> Result<(), Error> {
+        let position = self.position();
         let Self { plan, recorder, outputs, .. } = self;
         plan.start_call();
         plan.level = self.eval.level;
@@ -191,7 +210,6 @@ impl<'r, 'a> Calls<'r, 'a> {
         if !recorder.has_room(plan.steps()) {
             return Err(Error::TransactionTooLarge);
         }
-        let position = call_position(self.position, self.count);
         let observe = if self.is_statement { Recorder::ignore } else { Recorder::show };
         for (index, step) in (0..).zip(plan.transaction.steps.drain(..).map(|step| Step { position, ..step }))
         {

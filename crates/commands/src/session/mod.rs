@@ -306,17 +306,21 @@ impl Session {
                     self.pipeline_request = None;
                     self.pipeline.split();
                 }
-                None => match self.next_counted_request(node, budget_bytes)? {
-                    (id, Request::Run(Attempt { transaction, .. }))
+                None => match self.next_counted_request(node, budget_bytes) {
+                    None if *budget_bytes <= 0 => return None,
+                    Some((id, Request::Run(Attempt { transaction, .. })))
                         if transaction.scripts().next().is_some() =>
                     {
                         self.scripts.start(id, transaction, node);
                     }
-                    (id, Request::Run(mut attempt)) => {
+                    Some((id, Request::Run(mut attempt))) => {
                         attempt.transaction.fail_if_two_clocks(node.slot_map());
                         return Some((id, Request::Run(attempt)));
                     }
-                    other => return Some(other),
+                    other => {
+                        self.scripts.legacy = Default::default();
+                        return other;
+                    }
                 },
             }
         }

@@ -11,7 +11,7 @@ use super::{Request, RequestId};
 use crate::NodeInfo;
 use crate::error::Error;
 use crate::limits::AMPLE_BUDGET_BYTES;
-use crate::script::{Execution, Next, ScriptHost};
+use crate::script::{Execution, Legacy, Next, ScriptHost};
 
 const LARGE_RESULT_BYTES: usize = 32 << 10;
 
@@ -89,6 +89,8 @@ pub(super) struct Scripts {
     paces: Map<RequestId, Pace>,
     /// The size of the records that they have fetched.
     pub fetched_bytes: usize,
+    /// Kept only if further scripts start at once.
+    pub legacy: Legacy,
 }
 
 /// What a script needs next.
@@ -110,6 +112,9 @@ impl Scripts {
         }
         let mut execution = Execution::new(program, node);
         execution.doubts_level = !is_known && level < Level::GROUPS;
+        if is_merged(&execution) {
+            execution.inherit(std::mem::take(&mut self.legacy));
+        }
         self.paces.insert(id, Pace::new(execution.began_monotonic_us()));
         self.ready.push_back((id, execution, None));
     }
@@ -254,6 +259,8 @@ impl Scripts {
         if answer.is_none() {
             self.fetched_bytes += execution.fetched_bytes();
             self.ready.push_back((id, execution, None));
+        } else if matches!(answer, Some(Ok(Answer::Committed(_)))) {
+            self.legacy = execution.into_legacy();
         }
         answer
     }

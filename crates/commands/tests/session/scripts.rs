@@ -188,3 +188,27 @@ fn only_a_script_that_runs_long_needs_a_long_run_and_marks_its_connection() {
     let runs = [brief, long, brief, brief].map(&mut run);
     assert_eq!(runs, [(false, true), (false, false), (true, true), (false, true)]);
 }
+
+#[test]
+fn a_long_script_names_the_first_call_that_is_at_fault() {
+    let memory = &mut Memory::default();
+    ask(memory, &["SET", "{a}", "x"]);
+    ask(memory, &["RPUSH", "{b}", "x"]);
+    for (before, calls) in [(0, 16_381), (0, 16_382), (0, 16_383), (4_200, 17_000), (9_000, 40_000)] {
+        for (last, error) in [
+            ("redis.call('REQUIRE', 'none', 'EXISTS')", "DECLINED"),
+            ("redis.call('ADD', '{a}', 1) redis.call('ADD', '{b}', 1)", "not an integer"),
+            ("redis.call('ADD', '{b}', 1) redis.call('ADD', '{a}', 1)", "WRONGTYPE"),
+        ] {
+            let mut session = Session::new(1);
+            let script = format!("for i = 1, {calls} do redis.call('PING') end {last}");
+            session.receive(format!("MULTI\r\n{}", "SET k 1\r\n".repeat(before)).as_bytes());
+            session.receive(&encode(&["EVAL", &script, "0"]));
+            session.receive(b"ADD {b} 1\r\nEXEC\r\n");
+            memory.serve(&mut session);
+            let reply = String::from_utf8_lossy(session.output()).lines().last().unwrap().to_owned();
+            let parts = [error, &format!("call {calls} "), &format!(" {before}")];
+            assert!(parts.iter().all(|part| reply.contains(part)), "{before}, {calls}: {reply}");
+        }
+    }
+}

@@ -40,7 +40,11 @@ impl Scheduler {
         store: &impl View,
         cx: &mut Context,
     ) -> bool {
-        if self.conflicts.has_slot_lock() || part.takes_snapshot().is_some() || part.control().is_some() {
+        if self.conflicts.has_slot_lock()
+            || part.takes_snapshot().is_some()
+            || part.control().is_some()
+            || part.has_listed_keys()
+        {
             return false;
         }
         let contested = part
@@ -114,12 +118,12 @@ impl Scheduler {
 
     /// Runs and delivers a transaction whose turn has come.
     pub(super) fn run_without_vote(&mut self, id: TxnId, needs_date: bool, store: &impl View, env: &mut Env) {
-        let open @ Open { proposed, part, progress, .. } = &self.open[&id];
+        let Open { proposed, part, progress, .. } = &self.open[&id];
         // The script is not in the log, so only its delegate can have it run at a later time. It has had no vote.
         if needs_date && progress.is_inherited() && part.has_seen_lifetime() {
             return self.abandon(id, Mark::AbandonedOverdue, env);
         }
-        if needs_date && open.has_lapsed(env.cx) {
+        if needs_date && self.is_outdated(id, env.cx) {
             return self.abandon(id, Mark::AbandonedOutdated, env);
         }
         let (part, timestamp) = (part.clone(), proposed.timestamp);

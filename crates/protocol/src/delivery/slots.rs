@@ -295,6 +295,7 @@ impl Scheduler {
     /// Drops what it has known of the keys of slots that have arrived.
     fn take_over(&mut self, slots: std::ops::RangeInclusive<u16>, cx: &mut Context) {
         self.awaited.on_arrived(&slots, cx);
+        self.key_watches.clear();
         self.overlay.reload(slots, self.slots.bypassed);
     }
 

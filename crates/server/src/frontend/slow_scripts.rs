@@ -9,8 +9,9 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use skein_commands::SlowScript;
 use skein_commands::script::ScriptHost;
 
@@ -30,6 +31,9 @@ const PERMITS_PER_LONG_RUN: usize = 8;
 const MAX_BRIEF_WAIT_US: u64 = 700_000;
 const MAX_LONG_WAIT_US: u64 = 100_000;
 
+/// A thread waits this long for further work. A new one would have to build an interpreter, and compile the script again.
+const LINGER: Duration = Duration::from_millis(250);
+
 /// Receives the script after its run, or `None` if it was refused.
 type Done = Box<dyn FnOnce(Option<Box<SlowScript>>) + Send>;
 
@@ -42,6 +46,8 @@ struct Pool {
     queues: Queues<(Box<SlowScript>, Host, Done)>,
     /// Each large result holds a clone until its connection has taken it.
     permits: Arc<()>,
+    /// The threads that wait here do not count as running.
+    idle: Arc<Condvar>,
 }
 
 /// The waiting runs, each with its time of arrival.
@@ -99,7 +105,8 @@ impl SlowScripts {
     pub fn new(memory_bytes: u64) -> Self {
         let most_long_runs =
             ((memory_bytes / MEMORY_BYTES_PER_LONG_RUN) as usize).clamp(*LONG_RUNS.start(), *LONG_RUNS.end());
-        let pool = Pool { queues: Queues::new(most_long_runs), permits: Arc::default() };
+        let pool =
+            Pool { queues: Queues::new(most_long_runs), permits: Arc::default(), idle: Arc::default() };
         Self(Arc::new(Mutex::new(pool)))
     }
 
@@ -107,8 +114,8 @@ impl SlowScripts {
         let mut pool = self.0.lock();
         if pool.queues.threads < pool.queues.most_threads() {
             let shared = self.0.clone();
-            let spawned = thread::Builder::new().name("script".into()).spawn(move || work(&shared));
-            pool.queues.threads += usize::from(spawned.is_ok());
+            let spawn = || thread::Builder::new().name("script".into()).spawn(move || work(&shared));
+            pool.queues.threads += usize::from(pool.idle.notify_one() || spawn().is_ok());
         }
         if pool.queues.threads == 0 {
             drop(pool);
@@ -125,7 +132,11 @@ fn work(shared: &Mutex<Pool>) {
     loop {
         let mut pool = shared.lock();
         let Some((turn, (mut script, host, done))) = pool.queues.next(monotonic_us()) else {
-            return pool.queues.threads -= 1;
+            pool.queues.threads -= 1;
+            if pool.idle.clone().wait_for(&mut pool, LINGER).timed_out() {
+                return;
+            }
+            continue;
         };
         let permits = pool.permits.clone();
         let has_room = Arc::strong_count(&permits) <= PERMITS_PER_LONG_RUN * pool.queues.most_long_runs;

@@ -1,0 +1,169 @@
+//! Finds the names that a request's `KEYS` calls can return. [`Listing`] says how shards vouch for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use skein_data::limits::MAX_TRANSACTION_BYTES;
+use skein_data::script::{Listing, Recorder};
+use skein_data::{
+    Answer, Blob, Glob, Key, Op, Output, SLOTS, Step, Transaction, Walk, WalkResult, cursor_at,
+};
+
+use crate::error::Error;
+use crate::filter::Filter;
+
+/// A page is matched against all patterns at once, so it is smaller than that of a client's `KEYS`.
+const KEYS_PER_PAGE: u32 = 4 << 10;
+
+/// One walk serves no more patterns.
+const PATTERNS_PER_WALK: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Listings {
+    /// For each pattern, the output of its watch and the names that have been found.
+    found: BTreeMap<Blob, (u64, BTreeSet<Blob>)>,
+    pub size_bytes: usize,
+    search: Option<Search>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Search {
+    patterns: Vec<Blob>,
+    /// `None` until they are watched.
+    walk: Option<Walk>,
+}
+
+fn only_slot(pattern: &Blob) -> Option<u16> {
+    Filter { pattern: Some(pattern.clone()), kind: None }.only_slot()
+}
+
+fn step(position: u32, pattern: &Blob, listing: Listing) -> Step {
+    let key = only_slot(pattern).map_or_else(Key::all, |_| Key::data(pattern.clone()));
+    Step { position, key, op: Op::Listing(listing.into()) }
+}
+
+impl Listings {
+    /// The [`Listing::Check`] of a pattern that has been searched for.
+    pub fn check(&self, pattern: &Blob) -> Option<Listing> {
+        let (since, names) = self.found.get(pattern)?;
+        Some(Listing::Check {
+            pattern: pattern.clone(),
+            since: *since,
+            names: names.iter().cloned().collect(),
+        })
+    }
+
+    /// Begins to search for the patterns that a run has lacked, if there are any, and returns the first request.
+    pub fn search(&mut self, patterns: &BTreeSet<Blob>) -> Option<Transaction> {
+        let patterns = Vec::from_iter(patterns.iter().take(PATTERNS_PER_WALK).cloned());
+        self.search = (!patterns.is_empty()).then_some(Search { patterns, walk: None });
+        self.request()
+    }
+
+    /// What must be answered before the next run.
+    pub fn request(&self) -> Option<Transaction> {
+        let Search { patterns, walk } = self.search.as_ref()?;
+        let watch =
+            |(pattern, position): (&Blob, _)| step(position, pattern, Listing::Watch(pattern.clone()));
+        let watches = || Transaction { steps: patterns.iter().zip(0..).map(watch).collect(), token: None };
+        Some(walk.clone().map_or_else(watches, Walk::request))
+    }
+
+    /// Takes the answer to any attempt, and returns whether that was a part of a search.
+    pub fn on_answer(&mut self, answer: &Answer) -> bool {
+        match (answer, self.search.take()) {
+            (Answer::Committed(outputs), Some(Search { patterns, walk })) => {
+                let walk = match (outputs.first(), walk) {
+                    (Some(&(_, Output::Integer(since))), _) => Some(self.on_watched(&patterns, since as u64)),
+                    (Some((_, Output::Walked(page))), Some(walk)) => self.on_page(&patterns, page, walk),
+                    _ => unreachable!("a search has only watches and pages"),
+                };
+                self.search = walk.is_some().then_some(Search { patterns, walk });
+                return true;
+            }
+            // A check has failed, or slots have moved.
+            (Answer::Stale(snapshots), _) if snapshots.is_empty() => *self = Self::default(),
+            _ => {}
+        }
+        false
+    }
+
+    fn on_watched(&mut self, patterns: &[Blob], since: u64) -> Walk {
+        self.found.extend(patterns.iter().map(|pattern| (pattern.clone(), (since, BTreeSet::new()))));
+        let slot =
+            only_slot(&patterns[0]).filter(|&slot| patterns.iter().all(|it| only_slot(it) == Some(slot)));
+        let (first, end) = slot.map_or((0, SLOTS), |slot| (slot, slot + 1));
+        Walk { cursor: cursor_at(first), end: cursor_at(end), ..Walk::all(Some(KEYS_PER_PAGE)) }
+    }
+
+    /// Returns the rest of the walk.
+    fn on_page(&mut self, patterns: &[Blob], page: &WalkResult, walk: Walk) -> Option<Walk> {
+        let sorted = BTreeSet::from_iter(page.keys.iter().map(|(name, _)| &name[..]));
+        for pattern in patterns {
+            let (glob, prefix) = (Glob::new(pattern), Glob::prefix(pattern));
+            let candidates = sorted.range(prefix..).take_while(|name| name.starts_with(prefix));
+            for name in candidates.filter(|name| glob.matches(name)) {
+                self.size_bytes += size_of::<Blob>() + name.len();
+                if self.is_too_large() {
+                    return None;
+                }
+                self.found.entry(pattern.clone()).or_default().1.insert(Blob::new(name));
+            }
+        }
+        (page.next < walk.end).then_some(Walk { cursor: page.next, ..walk })
+    }
+
+    /// Whether a search has been given up, since no transaction could hold its names. No run may follow.
+    pub fn is_too_large(&self) -> bool {
+        self.size_bytes > MAX_TRANSACTION_BYTES
+    }
+}
+
+/// The patterns of one run.
+#[derive(Default)]
+pub(super) struct Patterns {
+    /// Those whose checks are among its steps.
+    checked: BTreeSet<Blob>,
+    /// Those that nobody has searched for. If there are any, the run must not be sent.
+    pub lacking: BTreeSet<Blob>,
+}
+
+impl Patterns {
+    pub fn is_empty(&self) -> bool {
+        self.checked.is_empty() && self.lacking.is_empty()
+    }
+
+    /// Runs a call of `KEYS`.
+    pub fn keys(
+        &mut self,
+        pattern: Blob,
+        position: u32,
+        recorder: &mut Recorder,
+    ) -> Result<Vec<Blob>, Error> {
+        let glob = Glob::new(&pattern);
+        let mut work_bytes = size_of::<Glob>() / 16 + recorder.steps();
+        let written = recorder.written_names().inspect(|name| work_bytes += name.len());
+        let mut candidates = BTreeSet::from_iter(written.filter(|name| glob.matches(name)).cloned());
+        let check = recorder.source().listing(&pattern);
+        match &check {
+            Some(Listing::Check { names, .. }) => candidates.extend(names.iter().cloned()),
+            _ => _ = self.lacking.insert(pattern.clone()),
+        }
+        recorder.charge(work_bytes as u64)?;
+        let check =
+            check.filter(|_| self.checked.insert(pattern.clone())).map(|it| step(position, &pattern, it));
+        let tests =
+            candidates.into_iter().map(|name| Step { position, key: Key::data(name), op: Op::Exists });
+        let mut names = Vec::new();
+        for step in check.into_iter().chain(tests) {
+            let name = step.key.name.clone();
+            if !recorder.has_room(std::slice::from_ref(&step)) {
+                return Err(Error::TransactionTooLarge);
+            } else if step.op != Op::Exists {
+                recorder.keep(step)?;
+            } else if recorder.observe(step)? == Some(Output::flag(true)) {
+                names.push(name);
+            }
+        }
+        Ok(names)
+    }
+}

@@ -1,0 +1,93 @@
+//! `KEYS` in scripts. The simulator tests what leaders do for it.
+
+use skein_commands::{Request, Session};
+use skein_data::script::Listing;
+use skein_data::{Answer, Level, Op};
+
+use crate::fetching::{ask, ask_while, eval};
+use crate::memory::Memory;
+use crate::pipelines::encode;
+
+fn listing(first: &str, pattern: &str) -> String {
+    format!("{first} return {{ok = table.concat(redis.call('KEYS', '{pattern}'), ' ')}}")
+}
+
+#[test]
+fn a_script_lists_the_keys_as_its_own_writes_have_left_them() {
+    let memory = &mut Memory::default();
+    ask(memory, &["MSET", "{a}1", "", "{a}2", "", "{b}1", "", "{c}1", ""]);
+    for (first, pattern, names) in [
+        ("", "*1", "+{a}1 {b}1 {c}1"),
+        ("", "{a}*", "+{a}1 {a}2"),
+        ("redis.call('KEYS', '{b}*') redis.call('PUBLISH', 'none', 1)", "none*", "+"),
+        ("redis.call('DEL', '{b}1') redis.call('RPUSH', 'l1', 1)", "*1", "+l1 {a}1 {c}1"),
+        ("redis.call('KEYS', '{a}*') redis.call('RENAME', '{a}1', '{a}3')", "{a}*", "+{a}2 {a}3"),
+        ("redis.call('FLUSHALL') redis.call('ADD', 'n', 1)", "*", "+n"),
+    ] {
+        assert_eq!(eval(memory, &listing(first, pattern)), names);
+    }
+    memory.level = Some(Level::GROUPS);
+    assert!(eval(memory, &listing("", "*")).contains("not allowed from script"));
+}
+
+#[test]
+fn a_pattern_with_a_tag_needs_only_its_shard() {
+    let memory = &mut Memory { down: [0, 1].into(), ..Memory::default() };
+    assert_eq!(eval(memory, &listing("", "{a}*")), "+");
+    assert!(eval(memory, &listing("", "*")).starts_with("-REFUSED"));
+}
+
+#[test]
+fn a_key_that_goes_after_the_walk_is_not_listed() {
+    let (memory, mut requests) = (&mut Memory::default(), 0);
+    ask(memory, &["MSET", "{a}1", "", "{b}1", ""]);
+    let reply = ask_while(memory, &["EVAL", &listing("", "*"), "0"], |memory| {
+        requests += 1;
+        if requests == 4 {
+            ask(memory, &["DEL", "{a}1"]);
+        }
+    });
+    assert_eq!(reply, "+{b}1");
+}
+
+#[test]
+fn a_failed_check_starts_a_new_search_until_the_script_is_refused() {
+    for (failures, reply) in [(2, "+0 1\r\n"), (999, "-REFUSED")] {
+        let (mut memory, mut session, mut names) = (Memory::default(), Session::new(1), 0..failures);
+        session.receive(&encode(&["EVAL", &listing("", "*"), "0"]));
+        while let Some((id, request)) = session.poll_request(&memory) {
+            memory.window.now_ms += 10;
+            if let Request::Run(attempt) = &request
+                && matches!(&attempt.transaction.steps[0].op, Op::Listing(it) if matches!(**it, Listing::Check { .. }))
+                && let Some(name) = names.next()
+            {
+                ask(&mut memory, &["SET", &name.to_string(), ""]);
+                session.complete(id, Ok::<_, &str>(Answer::Stale(Box::default())));
+            } else {
+                memory.answer(&mut session, id, request);
+            }
+        }
+        assert!(session.output().starts_with(reply.as_bytes()), "{}", session.output().escape_ascii());
+    }
+}
+
+#[test]
+fn scripts_of_a_pipeline_list_each_others_keys() {
+    let (mut session, script) =
+        (Session::new(1), "redis.call('SET', ARGV[1], 1) return #redis.pcall('KEYS', '*')");
+    ["a", "b", "c"].iter().for_each(|name| session.receive(&encode(&["EVAL", script, "0", name])));
+    Memory::default().serve(&mut session);
+    assert_eq!(session.output(), b":1\r\n:2\r\n:3\r\n");
+}
+
+#[test]
+fn more_names_than_a_transaction_holds_are_an_error() {
+    let memory = &mut Memory::default();
+    for (names, reply) in
+        [(0..500, ":500"), (500..1_500, "-ERR transaction is too"), (1_500..2_500, "-ERR reply is too")]
+    {
+        names.for_each(|name| _ = ask(memory, &["SET", &format!("{name:04000}"), ""]));
+        let found = eval(memory, "return #redis.call('KEYS', '*')");
+        assert!(found.starts_with(reply), "{found}");
+    }
+}

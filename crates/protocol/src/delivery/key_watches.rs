@@ -1,0 +1,121 @@
+//! Vouching that no key has escaped a script's `KEYS`; see [`Listing`].
+//!
+//! A part with a check is [dated](super::dating), and so its leader looks at it when the transaction's moment has come. Whatever has taken
+//! effect before that, this leader has delivered or voted on. If it was delivered before the watch, the walk has seen it. So no lock
+//! on all keys is needed, and a transaction in doubt holds up no other writer.
+//!
+//! Watches are not logged, and may be dropped at any time. A part that lacks its watch and has no date is abandoned, and its script begins again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use skein_data::script::Listing;
+use skein_data::{Blob, Glob, Part, Space, Timestamp, Write};
+
+use super::{Open, Scheduler};
+use crate::TxnId;
+use crate::context::Context;
+
+/// All watches are dropped once none has been asked for in this long, once they take this much memory, or if one name must be matched against more patterns than this.
+const KEPT_US: u64 = 60_000_000;
+const MAX_BYTES: usize = 16 << 20;
+const MAX_PATTERNS_OF_A_NAME: usize = 16;
+
+/// Roughly what a watch and a name take besides their bytes.
+const WATCH_BYTES: usize = 1 << 10;
+const NAME_BYTES: usize = 64;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct KeyWatches {
+    /// By the length of the pattern's [prefix](Glob::prefix), and then by the pattern.
+    all: BTreeMap<usize, BTreeMap<Blob, Watch>>,
+    bytes: usize,
+    until_us: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Watch {
+    /// The leader's clock when it began.
+    began: u64,
+    /// The keys that match, each with the clock at its last write.
+    written: BTreeMap<Blob, u64>,
+}
+
+impl KeyWatches {
+    #[inline]
+    pub fn on_proposed(&mut self, part: &Part, proposal: Timestamp, cx: &Context) {
+        for (_, listing) in part.listings() {
+            let Listing::Watch(pattern) = listing else { continue };
+            self.until_us = cx.now_us + KEPT_US;
+            self.all.entry(Glob::prefix(pattern).len()).or_default().entry(pattern.clone()).or_insert_with(
+                || {
+                    self.bytes += WATCH_BYTES;
+                    Watch { began: proposal.counter, written: BTreeMap::new() }
+                },
+            );
+            if self.bytes > MAX_BYTES {
+                self.clear();
+            }
+        }
+    }
+
+    #[inline]
+    pub fn on_written(&mut self, writes: &[Write], clock: u64, cx: &mut Context) {
+        for (key, record) in writes {
+            if self.all.is_empty() {
+                return;
+            } else if key.space == Space::Data && record.is_some() {
+                cx.count_steps(self.all.len());
+                if !self.note(&key.name, clock) || self.bytes > MAX_BYTES || cx.now_us > self.until_us {
+                    self.clear();
+                }
+            }
+        }
+    }
+
+    /// Returns false if that would take too long.
+    fn note(&mut self, name: &Blob, clock: u64) -> bool {
+        let mut concerned = self.all.range_mut(..=name.len()).flat_map(|(&length, watches)| {
+            let prefix = &name[..length];
+            watches.range_mut(Blob::new(prefix)..).take_while(move |(pattern, _)| pattern.starts_with(prefix))
+        });
+        for (pattern, watch) in concerned.by_ref().take(MAX_PATTERNS_OF_A_NAME) {
+            if Glob::new(pattern).matches(name) && watch.written.insert(name.clone(), clock).is_none() {
+                self.bytes += NAME_BYTES + name.len();
+            }
+        }
+        concerned.next().is_none()
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::default();
+    }
+}
+
+impl Scheduler {
+    /// Whether a key may match a pattern of the transaction's scripts, and be unknown to them.
+    pub(super) fn may_have_unlisted_keys(&self, id: TxnId, cx: &mut Context) -> bool {
+        let Open { part, proposed, .. } = &self.open[&id];
+        if !part.has_listed_keys() {
+            return false;
+        }
+        cx.count_steps(self.open.len());
+        // The end of one that is being abandoned comes before this one's date in the log.
+        let voted = self.open.iter().filter(|&(&other, open)| {
+            other != id && self.conflicts.has_voted(open.lock) && !open.progress.is_ending()
+        });
+        let steps = voted.flat_map(|(_, open)| &open.part.steps);
+        let written = steps.filter(|step| step.op.writes() && step.key.space == Space::Data);
+        let undelivered = BTreeSet::from_iter(written.map(|step| &step.key.name[..]));
+        part.listings().any(|(key, listing)| {
+            let Listing::Check { pattern, since, names } = listing else { return false };
+            let (glob, prefix) = (Glob::new(pattern), Glob::prefix(pattern));
+            let is_unlisted = |name: &[u8]| names.binary_search_by(|it| it[..].cmp(name)).is_err();
+            let watch = self.key_watches.all.get(&prefix.len()).and_then(|watches| watches.get(pattern));
+            let Some(watch) = watch.filter(|watch| watch.began <= *since) else { return true };
+            let mut undelivered = undelivered.range(prefix..).take_while(|name| name.starts_with(prefix));
+            (key.space == Space::All && self.slots.ownership.has_shards_beyond(&proposed.destinations))
+                || watch.written.iter().any(|(name, clock)| clock >= since && is_unlisted(name))
+                || undelivered.any(|name| glob.matches(name) && is_unlisted(name))
+        })
+    }
+}

@@ -1,0 +1,84 @@
+//! A leader lets a script's `KEYS` count only if no other key has matched since its search began.
+
+use skein_data::script::Listing;
+use skein_data::{Answer, Key, Op, Output, Step, Transaction};
+use skein_protocol::Prepared;
+
+use crate::cluster::settings;
+use crate::unchecked::{UncheckedCluster, key, nodes};
+
+fn submit(cluster: &mut UncheckedCluster, delegate: (u16, &str), steps: &[(Key, Op)]) -> u64 {
+    let steps = (0..).zip(steps.iter().cloned()).map(|(position, (key, op))| Step { position, key, op });
+    let transaction = Transaction { steps: steps.collect(), token: None };
+    cluster.run(1);
+    cluster.submit(nodes(delegate.0, delegate.1)[0], Prepared::new(transaction, &settings(2).slots))
+}
+
+fn key_on(shard: u16) -> Key {
+    key(&settings(2).slots, shard)
+}
+
+/// Has the shards of `scope` watch all names, and returns the step which claims that there are none.
+fn watch(cluster: &mut UncheckedCluster, scope: &Key) -> (Key, Op) {
+    let ticket =
+        submit(cluster, (1, "b"), &[(scope.clone(), Op::Listing(Listing::Watch("*".into()).into()))]);
+    let Some(Answer::Committed(outputs)) = cluster.answer(ticket, 1_000) else { panic!("no watch") };
+    let (_, Output::Integer(since)) = outputs[0] else { panic!("{outputs:?}") };
+    let check = Listing::Check { pattern: "*".into(), since: since as u64, names: Vec::new() };
+    (scope.clone(), Op::Listing(check.into()))
+}
+
+fn assert_check_after(meanwhile: impl Fn(&mut UncheckedCluster, &Key), expected: Answer) {
+    for (scope, delegate) in [(Key::all(), (1, "b")), (key_on(0), (1, "b")), (key_on(0), (0, "a"))] {
+        for writes in [0, 1] {
+            let mut cluster = UncheckedCluster::new(settings(2));
+            let steps = [watch(&mut cluster, &scope), (key_on(0), Op::Set("a".into()))];
+            meanwhile(&mut cluster, &scope);
+            let ticket = submit(&mut cluster, delegate, &steps[..=writes]);
+            assert_eq!(
+                cluster.answer(ticket, 1_000).as_ref(),
+                Some(&expected),
+                "{scope:?} {delegate:?} {writes}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_list_holds_while_no_key_is_created() {
+    let delete =
+        |cluster: &mut UncheckedCluster, _: &_| _ = cluster.ask(nodes(1, "b")[0], &[0], Op::Delete, 1_000);
+    assert_check_after(delete, Answer::Committed(Vec::new()));
+}
+
+#[test]
+fn a_list_is_stale_once_a_key_has_been_created() {
+    let create =
+        |cluster: &mut UncheckedCluster, _: &_| assert!(cluster.set(nodes(0, "a")[0], &[0], "b", 1_000));
+    assert_check_after(create, Answer::Stale(Box::default()));
+}
+
+#[test]
+fn a_later_watch_of_a_new_leader_does_not_vouch_for_a_list() {
+    let meanwhile = |cluster: &mut UncheckedCluster, scope: &Key| {
+        assert!(cluster.set(nodes(0, "a")[0], &[0], "b", 1_000));
+        cluster.restart(nodes(0, "a")[0]);
+        cluster.run(2_000);
+        watch(cluster, scope);
+    };
+    assert_check_after(meanwhile, Answer::Stale(Box::default()));
+}
+
+#[test]
+fn of_two_scripts_that_find_no_key_and_create_one_only_one_commits() {
+    for apart_ms in 0..12 {
+        let mut cluster = UncheckedCluster::new(settings(2));
+        let check = watch(&mut cluster, &Key::all());
+        let tickets = [0, 1].map(|shard| {
+            cluster.run(apart_ms);
+            submit(&mut cluster, (1, "b"), &[check.clone(), (key_on(shard), Op::Set("a".into()))])
+        });
+        let answers = tickets.map(|ticket| cluster.answer(ticket, 1_000).unwrap());
+        assert!(answers.iter().any(|answer| matches!(answer, Answer::Stale(_))), "{apart_ms} ms apart");
+    }
+}
