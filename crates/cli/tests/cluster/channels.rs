@@ -63,6 +63,15 @@ fn a_node_that_is_cut_off_from_a_channels_shard_disconnects_those_subscribers() 
 
 /// See `journal/bugs/publish-counts-only-one-nodes-subscribers.md`.
 #[test]
+#[should_panic(expected = "a subscriber was not counted")]
+fn publish_counts_the_subscribers_of_other_nodes() {
+    let cluster = Cluster::start(1);
+    let mut subscriber = cluster.connect("s0b");
+    subscriber.call("SUBSCRIBE b").unwrap();
+    assert_eq!(cluster.ask("s0a", &["PUBLISH b hello"]), Reply::Integer(1), "a subscriber was not counted");
+}
+
+#[test]
 fn each_node_counts_its_own_subscribers_and_all_get_the_message() {
     let cluster = Cluster::start(1);
     let mut subscriber = cluster.connect("s0b");

@@ -37,6 +37,8 @@ pub(super) struct Blocked {
     mistyped: BTreeSet<usize>,
     /// For each stream, the id up to which it has nothing to give.
     passed: Vec<StreamId>,
+    /// On the monotonic clock.
+    began_us: u64,
     deadline_us: u64,
     next: Next,
     /// What it gets at its timeout if no attempt has been answered.
@@ -114,6 +116,7 @@ impl Blocked {
             look,
             mistyped: BTreeSet::new(),
             passed: Vec::new(),
+            began_us: now_us,
             deadline_us: now_us.saturating_add(timeout_us),
             next: Next::Look,
             refusal: None,
@@ -146,6 +149,13 @@ impl Blocked {
                 if let Goal::Read { after, .. } = &self.goal {
                     let failing = self.mistyped.iter().flat_map(|&at| [at, after.len() + at]);
                     failing.for_each(|at| look.steps[at].op = Op::Type);
+                }
+                if let Goal::Read { after, limit } = &self.goal
+                    && let (&[Some(after)], &[awaited]) = (&after[..], &self.passed[..])
+                    && self.level >= Level::THIRD
+                {
+                    let op = Op::missed([after, awaited], *limit, now_us - self.began_us);
+                    look.steps.push(Step { op, ..look.steps[1].clone() });
                 }
                 return Ok(Request::Run(look.into()));
             }

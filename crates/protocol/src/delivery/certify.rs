@@ -37,6 +37,9 @@ impl Scheduler {
             return Some(applied);
         }
         let decision = if let Run::Delivery(decision) = run { Some(decision) } else { None };
+        if decision.is_none() && !self.awaited.is_empty() {
+            self.read_for_waiters(&self.open[&id].part.clone(), store, env.cx);
+        }
         let kept = decision.and_then(|decision| self.take_kept_run(id, decision, store));
         let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
         let known_bytes =
@@ -85,6 +88,7 @@ impl Scheduler {
         store: &impl View,
         env: &Env,
     ) -> Option<Applied> {
+        self.read_for_waiters(part, store, env.cx);
         let store = self.overlay.shortcut(part, store);
         let budget = env.cx.settings.limits.budget(allowance);
         let mut applied =

@@ -255,6 +255,15 @@ impl Scheduler {
             self.reads.answer_once_committed(id, Verdict::Moved, 0, env);
             return None;
         }
+        if let Some((verdict, needs)) = self.missed_entries.answer(part, env.cx) {
+            let bytes = verdict.size_bytes() as u64;
+            if bytes > self.allowance(env) {
+                self.defer_read(id, part.clone(), env);
+                return None;
+            }
+            self.throttle.charge(bytes, env.cx);
+            return Some(Evaluated { id, verdict, bytes, needs, is_settled: false });
+        }
         let window = self.timekeeper.window(env.cx);
         let budget = env.cx.settings.limits.budget(self.allowance(env));
         let store = self.overlay.shortcut(part, store);

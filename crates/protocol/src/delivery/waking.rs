@@ -262,6 +262,20 @@ impl AwaitedKeys {
         }
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    /// The highest id `below` this one after which entries are wanted, and the number of the last waiter who wants those.
+    pub fn last_reader(&self, key: &Blob, below: StreamId) -> Option<(StreamId, u64)> {
+        let line = self.lines.get(key)?;
+        let places = (Want::EntryAfter(StreamId::MIN), 0)..(Want::EntryAfter(below), 0);
+        let asleep = line.asleep.range(places.clone()).next_back().map(|(place, _)| place);
+        let (want, arrival) = asleep.max(line.awake.range(places).next_back())?;
+        if let Want::EntryAfter(id) = want { Some((*id, *arrival)) } else { None }
+    }
+
     pub fn on_lost(&mut self, node: NodeId) {
         self.lost.insert(node);
     }

@@ -42,6 +42,7 @@ mod lagging_replicas;
 mod late_writes;
 mod listings;
 mod load;
+mod missed_entries;
 mod moves;
 mod mutants;
 mod neighbours;
