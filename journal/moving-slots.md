@@ -77,4 +77,4 @@ Smaller things that remain:
 - The bookings of `skein bench` are laid out by the founding map. Their audit holds after a move, but not their shares.
 - `skein move` does not count the bytes of a piece that takes over 10 s.
 
-Only read: tokens that are forgotten during a move, wrong clocks, `unsafe-recover` and a locked cluster. No pause of the target happened to meet the vote on a flip.
+Only read: tokens that are forgotten during a move and wrong clocks, which were [staged later](bugs/suspicions-about-moves-staged.md), `unsafe-recover` and a locked cluster. No pause of the target happened to meet the vote on a flip.

@@ -1,6 +1,6 @@
 # A blocked `XREAD` misses an entry that is trimmed at once
 
-Status: open for a reader that is slower than the writer, and listed among the differences from Redis.
+Status: open for several streams, for `XREADGROUP`, and through a fault or a move. Otherwise fixed at level 3.
 
 ## How it showed
 
@@ -16,11 +16,20 @@ An `XTRIM` or `XDEL` no longer shares the transaction of an earlier `XADD`, unle
 On real processes it got the entry in all 60 tries with the writer at the leader, in 28 of 60 with the writer at a follower, and in 19 of 60 across two shards on an overloaded machine.
 That costs such a pipeline a round. `a_blocked_reader_can_read_between_a_pipelines_addition_and_its_trim` tests it.
 
-## Options for the rest
+Before a leader runs a part that may remove entries from an awaited stream, it now reads the stream for its waiters, and keeps the result. A woken `XREAD` says for how long it has been running, and gets a result from within that time.
+So it takes effect just before the removal. The leader confirms its leadership afterwards, as for any read, and no writer waits.
 
-Only weighed, and not built. The hint could carry the entries, but hints come from one leader without proof that it still leads, and are lost in a failover. Nor could it say that a reader's other streams had nothing then.
-Making the trim wait for the reader would let any paused node hold up a healthy shard. Serving waiters inside the writer's transaction would put them all in the log, and make each writer pay for its readers.
+That costs a removal one read for each id at which readers wait, and the leader up to 32 MiB.
 
-## Test
+## What is left
 
-`a_blocked_reader_gets_an_entry_that_is_trimmed_at_once`, in `crates/commands/tests/session/pipelines.rs`, is expected to fail.
+- The result is only in the leader's memory, and is not made for a node that has fallen silent. To survive those faults, every waiter would have to be in the log.
+- A result of one stream cannot say that the reader's other streams had nothing at that instant.
+- `XREADGROUP` writes, and so cannot take effect in the past.
+- In a pipeline that is behind, or with `XADD … MAXLEN`, an entry can come and go in one transaction.
+
+Entries in the hint would lack proof that their leader still leads. Making the trim wait for the reader would let any paused node hold up a healthy shard.
+
+## Tests
+
+`testing/sim/tests/sim/missed_entries.rs`, with the mutants of `missed_entries.toml`. There `a_blocked_reader_gets_a_removed_entry_from_a_new_leader` is expected to fail.

@@ -22,3 +22,8 @@ A leader may run a script again, so this needs level 3.
 ## Cost
 
 The largest script has about six times as many operations, and takes its leader that much longer. In a debug build on a busy machine, 55,000 `SET`s delayed another client by 63 and 87 ms, and 9,000 by 19 ms.
+
+## A script with too many keys held up its shard
+
+A model testing limits found that `EXPIRE` on 22,000 keys made a bystander wait 0.29 to 0.39 s. A key takes a leader far longer than a further step on it. So a script may have no more keys than a block, which is 10,000.
+`a_script_has_no_more_keys_than_a_block` in `crates/commands/tests/session/scripts.rs` tests that.

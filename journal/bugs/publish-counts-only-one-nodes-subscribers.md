@@ -1,6 +1,6 @@
 # `PUBLISH` and `PUBSUB` count only one node's subscribers
 
-Status: kept, since Redis promises no more of a cluster. The manual lists it, and a model reproduced it.
+Status: open. The manual lists it, and a model reproduced it.
 
 ## How it shows
 
@@ -10,10 +10,10 @@ A client subscribes at one node, and another publishes at a second. The message 
 
 Only its own node knows of a subscription. A node asks a shard for the messages of whole slots, and names no channel or pattern.
 
-## Why it stays
+## Options
 
-Redis's manual defines the reply in a cluster as the number of clients on the publisher's own node, and Skein's manual says the same. No exact total can be given without waiting for other nodes:
-a node that is cut off looks the same whether its subscribers have stayed or left. So one failed node would hold up every shard's `PUBLISH`, against promise 5.
+Redis Cluster counts in the same way, but a node's ordinary port claims to be a standalone server. It was first argued that no total is possible, since a node that is cut off looks the same whether its subscribers have stayed or left.
+That proves too little: one Redis also counts a subscriber that has silently gone.
 
 Two designs were weighed, and neither was built.
 
@@ -23,4 +23,4 @@ Two designs were weighed, and neither was built.
 
 ## Test
 
-`channels::each_node_counts_its_own_subscribers_and_all_get_the_message`.
+`channels::publish_counts_the_subscribers_of_other_nodes` is expected to fail.

@@ -1,6 +1,6 @@
 # A saved rejection can name a neighbouring command
 
-Status: no fix is possible. Found by the model that fixed [the saved commits](finalize-scrambles-a-saved-answer.md).
+Status: open, and no fix can cover every case. Found by the model that fixed [the saved commits](finalize-scrambles-a-saved-answer.md).
 
 ## How it showed
 
@@ -15,8 +15,10 @@ The token saves the position of a step, and those commands have fewer steps at l
 One block can be declined by its second `REQUIRE` at level 1, or on other data by its first at level 2. Released programs save the same record for both, byte for byte, and the data may have changed since.
 The record's date does not help, since nodes change level at different moments and none notes when. Leaving the number out would break every client that reads `DECLINED n`.
 
+A node that noted when it left level 1 could still be right about most records, so the proof covers only those from about that moment, or from an upgrade that 0.2.0 finalized.
+
 It ends an hour after a cluster has left level 1, and an upgrade from level 2 does not have it.
 
 ## Test
 
-`a_saved_rejection_can_fit_two_commands_and_stays_a_rejection` in `crates/commands/tests/session/levels/mod.rs` compares the two records.
+`a_saved_rejection_can_fit_two_commands_and_stays_a_rejection` in `crates/commands/tests/session/levels/mod.rs` compares the two records. The test after it is expected to fail.

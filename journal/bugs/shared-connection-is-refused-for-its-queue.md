@@ -1,6 +1,6 @@
 # A live client's writes were refused for the length of its queue
 
-Status: fixed while the client goes on sending. Found by a model testing job queues. 0.2.0 does not have it.
+Status: open for a burst that takes over 2 s after its last command is sent, and otherwise fixed. Found by a model testing job queues. 0.2.0 does not have it.
 
 ## How it showed
 
@@ -18,9 +18,34 @@ one that has lost its client has nothing new to send, and what the node has held
 The last commands of a burst are still refused if they wait for 2 s in which nothing is sent. No fix is possible for those: a socket that has been read to its end without a close is also
 [what a proxy shows that has lost its client](../stamps.md#what-cannot-be-told-apart).
 
+## Why the bursts were slow
+
+A trace of BullMQ's scripts showed about 45 rounds for each 64 of them. Now there are about 7, and `addBulk` takes one in place of two.
+
+| Cause | Fix |
+| --- | --- |
+| Each merged script was charged for compiling its 40 KB, though that is done once. So 64 passed the limit, were split, and the groups grew again from one. | A repeated source costs a sixteenth. |
+| Each group fetched the records that the last had just written. | It takes those as its first guess. |
+| A script that failed on a guess hid the keys of all behind it. | They run too, once the run is known to be stale. |
+| Each round found only one more page of a list. | A missed end is fetched for all the scripts. |
+| Each run on a background thread started the thread, built an interpreter and compiled the script. | A thread waits a moment for more. |
+
+With debug builds of 3 × 3 nodes on 1 ms links and an overloaded machine, `addBulk` added 6,400 to 7,500 jobs before its first refusal, against 3,000 before. So 10,000 are still too many there.
+
+A rate limiter's 1,000 scripts gain nothing. Each reads a `PTTL`, and those of alternating shards [cannot share a round](ttls-of-several-shards-can-be-refused.md). On three shards that is about 667 rounds of three
+message delays or more, which is over 2 s on links of 1 ms. With one `{tag}` they share rounds.
+
+## Options for the rest
+
+- Steady replies, acknowledged on an open socket that is read to its end, are what a proxy shows after it has lost its client. Trusting them is what let 0.2.0's writes land late.
+- A close or a `NOSCRIPT` in place of the refusal would make a live ioredis send the command again. But other libraries then repeat the whole pipeline, or change its order.
+- A late write could land if no other client has read or written its keys since its limit, for then nobody can tell. Leaders would have to note every key that is touched, and a queue with a second worker would gain nothing. It was not built.
+
 ## Test
 
-`a_write_waits_for_as_long_as_its_client_goes_on_sending` in the simulator, with the mutant `LaterInputProvesNothing`. The worker then completed 2,000 jobs without a refusal. With `concurrency: 1000`, 32 still failed, so the manual has such workers take the name of a bulk load.
+`crates/commands/tests/session/merged.rs` counts the rounds. `testing/known-bugs/shared-connection-is-refused-for-its-queue.py` is expected to fail.
+
+`a_write_waits_for_as_long_as_its_client_goes_on_sending` in the simulator, with the mutant `LaterInputProvesNothing`. The worker then completed 2,000 jobs without a refusal. With `concurrency: 1000`, 64 still failed on the overloaded machine.
 
 ## Cost
 

@@ -94,8 +94,8 @@ pub(crate) enum Error {
     )]
     TransactionTooLarge,
     #[error(
-        "ERR transaction is too large: a script may have {MAX_TRANSACTION_BYTES} bytes of keys and values, and {} bytes \
-         with {} more for each operation; split it",
+        "ERR transaction is too large: a script may have {MAX_STEPS} keys, {MAX_TRANSACTION_BYTES} bytes of keys and \
+         values, and {} bytes with {} more for each operation; split it",
         skein_data::script::Recorder::MAX_COST_BYTES,
         skein_data::limits::RECORD_COST_BYTES
     )]

@@ -6,7 +6,7 @@ use crate::eval::Eval;
 use crate::expected::Expected;
 use crate::{
     Blob, CollectionOp, Condition, Contents, Control, ControlOp, ExpiryOp, HashOp, Inspect, ListOp, MsetnxOp,
-    Output, RangeQuery, SetOp, SortedSetOp, StreamOp, StringOp, TokenUse, ValueType, Walk,
+    Output, RangeQuery, SetOp, SortedSetOp, StreamId, StreamOp, StringOp, TokenUse, ValueType, Walk,
 };
 
 /// One operation. This is a stored format: add variants only at the end.
@@ -79,6 +79,8 @@ pub enum Op {
     Publish(Box<Publish>),
     /// A step for a script's `KEYS`. Its key is one of the only slot that can match, or else [`Key::all`](crate::Key::all).
     Listing(Box<Listing>),
+    /// Ends the read of a woken `XREAD` of one stream, and lets the leader answer with entries that have gone meanwhile. It is never logged. No output.
+    Missed(Box<Missed>),
 }
 
 impl Op {
@@ -92,6 +94,11 @@ impl Op {
             ValueType::List => ListOp::Range(0, -1).into(),
             ValueType::Stream => StreamOp::ALL.into(),
         }
+    }
+
+    /// An [`Op::Missed`], for a command that has waited for an entry after `awaited` for `within_us`.
+    pub fn missed([after, awaited]: [StreamId; 2], limit: u64, within_us: u64) -> Self {
+        Self::Missed(Missed { after, awaited, limit, within_us }.into())
     }
 
     pub(crate) fn on_stream(&mut self) -> Option<&mut StreamOp> {
@@ -108,7 +115,7 @@ impl Op {
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
             Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) | Self::Token(_) => true,
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => false,
-            Self::Listing(_) => false,
+            Self::Listing(_) | Self::Missed(_) => false,
             Self::Control(control) => !control.is_mark(),
             Self::Publish(_) => true,
             Self::Expiry(op) => !op.only_reads(),
@@ -242,4 +249,17 @@ impl Listing {
             Self::Check { pattern, names, .. } => names.iter().chain([pattern]).map(|it| it.len()).sum(),
         }
     }
+}
+
+/// What a blocked `XREAD` would have had, if it had read sooner. It needs level 3.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Missed {
+    /// The id after which it reads.
+    pub after: StreamId,
+    /// The id that its [`Want`](crate::Want) has named.
+    pub awaited: StreamId,
+    /// The most entries.
+    pub limit: u64,
+    /// The command had been running for at least this long when the read was sent.
+    pub within_us: u64,
 }

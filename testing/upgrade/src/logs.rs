@@ -14,11 +14,18 @@ use skein_upgrade::Expected;
 use crate::transfers::kind_of;
 
 /// A script is replaced by its steps, and of a walk only the taking of its snapshot is logged.
-const NOT_LOGGED: [&str; 3] = ["Op::Eval", "KeySource::Store", "KeySource::Snapshot"];
+const NOT_LOGGED: [&str; 4] = ["Op::Eval", "Op::Missed", "KeySource::Store", "KeySource::Snapshot"];
 
 /// No fixture has these, for the workload does not lead to them.
-const NOT_REACHED: [&str; 5] =
-    ["Op::Control", "ControlOp::Begin", "Expected::Success", "Op::ReadTime", "Op::RequireBefore"];
+const NOT_REACHED: [&str; 7] = [
+    "Op::Listing",
+    "Listing::Watch",
+    "Op::Control",
+    "ControlOp::Begin",
+    "Expected::Success",
+    "Op::ReadTime",
+    "Op::RequireBefore",
+];
 
 /// What the first release's fixture has. Later ones no longer log some of it.
 const IN_FIRST_FIXTURE: &str = include_str!("../fixtures/format-10/killed.txt");

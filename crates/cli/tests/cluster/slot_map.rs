@@ -58,7 +58,8 @@ fn every_node_comes_to_name_a_new_leader_and_talks_only_to_its_neighbours() {
 
 /// See `journal/bugs/cluster-mode-scan-repeats-keys.md`.
 #[test]
-fn a_scan_of_each_master_finds_a_key_both_before_and_after_its_shard_is_removed() {
+#[should_panic(expected = "the key came twice")]
+fn a_scan_of_each_master_across_a_removal_repeats_no_key() {
     let cluster = Cluster::start(2);
     cluster.ask("s0a", &[format!("SET {} 1", cluster.key(1, "only"))]);
     let scan = |id| {
@@ -74,5 +75,5 @@ fn a_scan_of_each_master_finds_a_key_both_before_and_after_its_shard_is_removed(
     let first = scan("s1a");
     succeeds(&mut skein(cluster.local.dir(), "remove-shard 1"));
     assert!(format!("{first:?}").contains("only"), "{first:?}");
-    assert_eq!(scan("s0a"), first);
+    assert_ne!(scan("s0a"), first, "the key came twice");
 }

@@ -156,18 +156,26 @@ fn a_blocked_reader_can_read_between_a_pipelines_addition_and_its_trim() {
     }
 }
 
-/// Redis serves the reader between the two commands, however slow that is.
+/// The simulator tests that a leader keeps it.
 #[test]
-#[should_panic(expected = "the reader has missed it")]
 fn a_blocked_reader_gets_an_entry_that_is_trimmed_at_once() {
+    use skein_data::{Op, StreamId};
+
     let (mut memory, mut reader, mut writer) = (Memory::default(), Session::new(1), Session::new(2));
-    reader.receive(b"XREAD BLOCK 0 STREAMS s 0\r\n");
+    reader.receive(b"XREAD COUNT 5 BLOCK 0 STREAMS s 0\r\n");
     let (id, attempt) = reader.poll_request(&memory).unwrap();
     memory.answer(&mut reader, id, attempt);
     let (wait, _) = reader.poll_request(&memory).unwrap();
-    writer.receive(b"XADD s 1-1 f v\r\nXTRIM s MAXLEN 0\r\n");
-    memory.serve(&mut writer);
+    memory.window.now_ms += 7;
     reader.end_wait(wait, 0);
-    memory.serve(&mut reader);
-    assert!(!reader.output().is_empty(), "the reader has missed it");
+    let Some((id, skein_commands::Request::Run(mut look))) = reader.poll_request(&memory) else { panic!() };
+    assert_eq!(look.transaction.steps.last().unwrap().op, Op::missed([StreamId::MIN; 2], 5, 7_000));
+    writer.receive(b"XADD s 1-1 f v\r\n");
+    memory.serve(&mut writer);
+    look.transaction.steps.truncate(1);
+    let kept = memory.run(look.transaction);
+    writer.receive(b"XTRIM s MAXLEN 0\r\n");
+    memory.serve(&mut writer);
+    reader.complete(id, kept);
+    assert!(reader.output().ends_with(b"v\r\n"), "the reader has missed it");
 }

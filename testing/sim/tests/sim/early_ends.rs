@@ -61,12 +61,16 @@ fn a_write_that_has_waited_for_suspended_machines_does_not_look_new() {
 }
 
 /// Holds back one link of a block that gives a lifetime, and reads `unwritten` late in that wait.
-fn check_lifetime_counts_from_turn(held: [&str; 2], (reader, unwritten): (&str, &str)) -> TestResult {
+fn check_lifetime_counts_from_turn(
+    sold_for: &str,
+    held: [&str; 2],
+    (reader, unwritten): (&str, &str),
+) -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     for from in held {
         cluster.world.hold(node(from)?, node("s1a")?, 60 * DELAY_US);
     }
-    let block = cluster.ask("s0b", "set seat0 ann for 50, set sold1 a")?;
+    let block = cluster.ask("s0b", &format!("set seat0 ann for 50, set sold1 a{sold_for}"))?;
     cluster.run(55 * DELAY_US)?;
     assert_eq!(cluster.call(reader, &format!("get {unwritten}"))?, [Output::Nil]);
     cluster.wait_for(block)?;
@@ -75,13 +79,19 @@ fn check_lifetime_counts_from_turn(held: [&str; 2], (reader, unwritten): (&str, 
 
 #[test]
 fn a_lifetime_does_not_run_while_its_block_waits_for_another_shards_proposal() -> TestResult {
-    check_lifetime_counts_from_turn(["s0a", "s0b"], ("s0a", "seat0"))
+    check_lifetime_counts_from_turn("", ["s0a", "s0b"], ("s0a", "seat0"))
 }
 
 #[test]
+fn a_lifetime_does_not_run_while_only_another_shard_waits() -> TestResult {
+    check_lifetime_counts_from_turn("", ["s0a", "s0c"], ("s1a", "sold1"))
+}
+
+/// Both leaders want to vote last, so neither does.
+#[test]
 #[should_panic(expected = "a lifetime that began before")]
-fn a_lifetime_does_not_run_while_only_another_shard_waits() {
-    check_lifetime_counts_from_turn(["s0a", "s0c"], ("s1a", "sold1")).unwrap();
+fn a_lifetime_does_not_run_while_another_shard_waits_that_gives_one_too() {
+    check_lifetime_counts_from_turn(" for 500", ["s0a", "s0c"], ("s1a", "sold1")).unwrap();
 }
 
 #[test]

@@ -70,6 +70,12 @@ fn a_saved_rejection_can_fit_two_commands_and_stays_a_rejection() {
     assert_eq!(one, other, "a resend could tell them apart");
 }
 
+#[test]
+#[should_panic(expected = "the resend differs")]
+fn a_saved_rejection_that_fits_two_commands_names_the_same_one_at_every_level() {
+    assert_resend_reads_the_same("XINFO GROUPS s; REQUIRE s EXISTS; REQUIRE s ABSENT; EXEC", "-DECLINED");
+}
+
 /// Version 0.2.0 runs such a block. Here the level goes back before `EXEC`, which would else be refused.
 #[test]
 fn an_answer_is_read_right_if_the_level_rose_while_its_block_was_queued() {
