@@ -111,7 +111,7 @@ impl Memory {
 
 fn assert_within_limits(Transaction { steps, token }: &Transaction, level: skein_data::Level) {
     assert!(token.is_some() || !steps.is_empty(), "an empty transaction left the session");
-    let is_of_procedure = |position: u32| position.trailing_ones() >= 14;
+    let is_of_procedure = |position: u32| position.trailing_ones() >= 14 + 2 * (position >> 31);
     // A run that has reached the limit still says so, and whether it has read the time.
     let counted = steps
         .iter()
