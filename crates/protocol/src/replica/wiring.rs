@@ -7,6 +7,7 @@ use super::{Input, Replica};
 use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
 use crate::group::Group;
+use crate::learner::Learned;
 use crate::warming::pop_rewinding;
 use crate::{
     Ballot, Detour, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag,
