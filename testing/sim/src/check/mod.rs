@@ -249,10 +249,7 @@ impl Checkers {
             }
             Event::Unanswerable(ticket) => self.on_unanswerable(ticket),
             Event::Controlling(id, control) => {
-                self.genuineness.on_controlling(*id, control);
-                self.owners.on_controlling(*id, control);
-                self.history.on_controlling(*id, !control.is_mark());
-                self.marks.extend(control.is_mark().then_some(*id));
+                self.on_controlling(*id, control);
                 Ok(())
             }
             Event::Expiring(id, transaction) => {
@@ -297,6 +294,13 @@ impl Checkers {
             | Event::Transferred(..)
             | Event::SteppedDown(_) => Ok(()),
         }
+    }
+
+    fn on_controlling(&mut self, id: TxnId, control: &skein_data::Control) {
+        self.genuineness.on_controlling(id, control);
+        self.owners.on_controlling(id, control);
+        self.history.on_controlling(id, !control.is_mark());
+        self.marks.extend(control.is_mark().then_some(id));
     }
 
     fn on_unanswerable(&mut self, ticket: &skein_protocol::Ticket) -> CheckResult {
