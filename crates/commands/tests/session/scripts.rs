@@ -197,6 +197,7 @@ fn a_long_script_names_the_first_call_that_is_at_fault() {
     for (before, calls) in [(0, 16_381), (0, 16_382), (0, 16_383), (4_200, 17_000), (9_000, 40_000)] {
         for (last, error) in [
             ("redis.call('REQUIRE', 'none', 'EXISTS')", "DECLINED"),
+            ("redis.call('ADD', '{a}', 1)", "not an integer"),
             ("redis.call('ADD', '{a}', 1) redis.call('ADD', '{b}', 1)", "not an integer"),
             ("redis.call('ADD', '{b}', 1) redis.call('ADD', '{a}', 1)", "WRONGTYPE"),
         ] {
