@@ -7,7 +7,7 @@
 use skein_data::Step;
 use skein_data::limits::MAX_STEPS;
 
-pub(super) const CALL_BITS: u32 = 14;
+pub(crate) const CALL_BITS: u32 = 14;
 const WIDE: u32 = 1 << 31;
 /// A wide position leaves this bit out, for it marks the steps of a batch.
 const GAP: u32 = 1 << 28;

@@ -78,6 +78,12 @@ impl World {
             Effect::FindDue { after, now_ms, most } => {
                 self.input(self.conditions.disk_us, node, Input::FindDue { after, now_ms, most })
             }
+            // It reads at once, so that its records are as old as they can be.
+            Effect::Fetch(fetch) => {
+                let (took_us, data) = (self.walk_us(), &self.process(node).store.data);
+                let fetched = fetch.carry_out(|key| Some(data.get(key).cloned()));
+                self.input(took_us, node, Input::Disk(skein_disk::Event::Fetched(fetched.into())))
+            }
             Effect::Walk(leg) => {
                 let took_us = self.walk_us();
                 self.input(took_us, node, Input::Walk(leg))
@@ -123,6 +129,16 @@ impl World {
                 self.machine(node).suspect || self.machine(node).has_duplicate,
                 Invariant::Durability,
                 "{node:?} has a sound disk, yet {loss}"
+            );
+        } else if let Event::Unanswerable(ticket) = event {
+            let has_rival = self.replica_on(node) != node || self.machine(node).has_duplicate;
+            let has_lost_shard = !self.process(node).replica.borrow().slot_map().roster().removed.is_empty();
+            // The others may have removed its own shard, and forgotten its requests.
+            let is_leaving = !self.latest_map().is_active(node.shard);
+            ensure!(
+                has_rival || has_lost_shard || is_leaving,
+                Invariant::Liveness,
+                "{node:?} hangs up on #{ticket}"
             );
         } else if let Event::Diverged(index) = event {
             ensure!(
