@@ -143,7 +143,7 @@ impl Group {
         }
         // Without any answer it gives up sooner: its peers may hear it although it cannot hear them, and would keep waiting.
         let patience_us = if candidate.is_answered { ANSWER.us(cx) } else { cx.timing.quorum_us };
-        candidate.slow_peers.search(self.hard.promised, candidate.since_us, cx);
+        candidate.slow_peers.search(self.hard.promised, candidate.since_us, false, cx);
         let (slow_peers, has_promised) = (&candidate.slow_peers, |peer| candidate.promises.has(peer));
         let awaits_disks = slow_peers.make_a_majority(cx)
             && !slow_peers.may_be_bypassed(is_slow, has_promised, cx)

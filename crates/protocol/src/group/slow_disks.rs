@@ -7,7 +7,8 @@
 //!
 //! Among five, the majority may also need quick followers, if the other replicas are silent. Those may be cut off from the leader alone,
 //! and then a follower could do better. So the leader has its followers [search](Search) for them, and stays only if none is found.
-//! Every majority that one of them could lead or join then needs the same disks.
+//! Every majority that one of them could lead or join then needs the same disks. From level 3, a leader whose own disk is slow searches too, and
+//! hands over only if the others [may do without it](SlowPeers::may_do_without).
 //!
 //! A slow disk may turn out to hang, and a write that has been sent cannot be refused. So a leader that has waited `quorum_us`
 //! for its majority is **muted**. It goes on replicating, but tells whoever asks that it does not lead, so nodes hold and
@@ -15,7 +16,7 @@
 //!
 //! None of this counts towards a commit, a read or an election.
 
-use super::timers::{HUNG, REPORT, SEARCH, SLOW_SAVE};
+use super::timers::{HUNG, REPORT, SEARCH, SLOW_SAVE, STALL};
 use super::{Group, Phase};
 use crate::context::Context;
 use crate::{Ballot, GroupMessage, MAX_REPLICAS, Message, NodeId, Routing, Search};
@@ -75,9 +76,9 @@ impl SlowPeers {
     }
 
     /// Starts a search if one is due. The majority has owed its answers since `since_us`.
-    pub fn search(&mut self, ballot: Ballot, since_us: u64, cx: &mut Context) {
+    pub fn search(&mut self, ballot: Ballot, since_us: u64, for_own_disk: bool, cx: &mut Context) {
         let due_us = self.next_search_us.max(since_us + SLOW_SAVE.us(cx));
-        if cx.now_us >= due_us && self.needs_search(cx) {
+        if cx.now_us >= due_us && (for_own_disk || self.needs_search(cx)) {
             self.next_search_us = cx.now_us + SEARCH.us(cx);
             cx.peers().for_each(|peer| cx.send(peer, GroupMessage::Search(ballot, Search::Ask)));
         }
@@ -87,11 +88,24 @@ impl SlowPeers {
     /// for the others in vain or `is_last_resort` (see `leadership/turns.rs`).
     pub fn are_needed(&self, answers: impl Fn(NodeId) -> bool, is_last_resort: bool, cx: &Context) -> bool {
         let is_in_touch = |peer| answers(peer) || self.is_saving(peer, cx);
-        let is_found =
-            |peer: NodeId| self.found_us[usize::from(peer.replica)].is_some_and(|it| is_recent(it, cx));
+        let is_found = |peer| self.is_found(peer, cx);
         self.needs_search(cx)
             && 1 + cx.peers().filter(|&peer| is_in_touch(peer)).count() >= cx.settings.majority()
             && (is_last_resort || cx.peers().all(|peer| is_in_touch(peer) || !is_found(peer)))
+    }
+
+    fn is_found(&self, peer: NodeId, cx: &Context) -> bool {
+        self.found_us[usize::from(peer.replica)].is_some_and(|it| is_recent(it, cx))
+    }
+
+    /// Whether the other replicas may be a better majority than one with this disk, whose save has taken `own_wait_us`. A slow
+    /// disk is better only than one that has stalled.
+    pub fn may_do_without(&self, own_wait_us: u64, answers: impl Fn(NodeId) -> bool, cx: &Context) -> bool {
+        let is_better = |&peer: &NodeId| match self.reports[usize::from(peer.replica)] {
+            Some(report) if self.is_saving(peer, cx) => (report.wait_us..own_wait_us).contains(&STALL.us(cx)),
+            _ => answers(peer) || self.is_found(peer, cx),
+        };
+        cx.peers().filter(is_better).count() >= cx.settings.majority()
     }
 
     /// How long the save has taken that held up a peer's ack of `round`, if it has reported one.

@@ -503,9 +503,7 @@ fn cross_shard_writers_of_one_key_are_served_on_slow_disks() -> TestResult {
     Ok(())
 }
 
-/// An open bug: `journal/bugs/five-replicas-elect-slowly-beside-a-hung-disk.md`.
 #[test]
-#[should_panic(expected = "nothing commits in 20 s")]
 fn five_replicas_soon_serve_with_a_hung_disk_a_slow_one_a_dead_one_and_a_broken_link() {
     let commits = || -> TestResult<bool> {
         let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
@@ -514,14 +512,35 @@ fn five_replicas_soon_serve_with_a_hung_disk_a_slow_one_a_dead_one_and_a_broken_
         cluster.world.crash(node("s0e")?, 0);
         cluster.world.cut(node("s0b")?, node("s0d")?, FOR_EVER_US);
         cluster.world.cut(node("s0d")?, node("s0b")?, FOR_EVER_US);
-        let mut tickets = Vec::new();
-        for second in 0..20 {
-            for name in ["s0a", "s0b", "s0c", "s0d"] {
-                tickets.push(cluster.ask(name, &format!("set k{second}{name}0 a"))?);
-            }
-            cluster.run(SECOND_US)?;
+        commits_in_20_s(&mut cluster, &["s0a", "s0b", "s0c", "s0d"])
+    };
+    assert!(commits().unwrap(), "nothing commits in 20 s");
+}
+
+fn commits_in_20_s(cluster: &mut TestCluster, names: &[&str]) -> TestResult<bool> {
+    let mut tickets = Vec::new();
+    for second in 0..20 {
+        for name in names {
+            tickets.push(cluster.ask(name, &format!("set k{second}{name}0 a"))?);
         }
-        Ok(tickets.into_iter().any(|ticket| has_committed(&cluster, ticket)))
+        cluster.run(SECOND_US)?;
+    }
+    Ok(tickets.into_iter().any(|ticket| has_committed(&cluster, ticket)))
+}
+
+/// An open bug: `journal/bugs/five-replicas-elect-slowly-beside-a-hung-disk.md`.
+#[test]
+#[should_panic(expected = "nothing commits in 20 s")]
+fn five_replicas_soon_serve_with_two_dead_two_slow_disks_and_a_broken_link() {
+    let commits = || -> TestResult<bool> {
+        let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+        for (slow, save_us, dead) in [("s0a", 1_675_085, "s0b"), ("s0d", 2_579_728, "s0e")] {
+            cluster.world.slow_down(node(slow)?, save_us);
+            cluster.world.crash(node(dead)?, 0);
+        }
+        cluster.world.cut(node("s0a")?, node("s0c")?, FOR_EVER_US);
+        cluster.world.cut(node("s0c")?, node("s0a")?, FOR_EVER_US);
+        commits_in_20_s(&mut cluster, &["s0a", "s0c", "s0d"])
     };
     assert!(commits().unwrap(), "nothing commits in 20 s");
 }

@@ -1,8 +1,11 @@
 //! Showing the [leadership policy](crate::group::leadership) what the replica observes, and acting on its advice.
 
+use skein_data::Level;
+
 use super::Progress;
 use crate::context::Context;
 use crate::group::leadership::{Advice, Observation, Peer};
+use crate::group::timers::UNFIT;
 use crate::group::{Group, Phase};
 use crate::{Complaint, Event, Fitness, Health, Mark, Message, NodeId, Position, Routing, TransferReason};
 
@@ -14,7 +17,17 @@ impl Group {
         let is_last_resort = self.leadership.turns.is_last_resort();
         let leader = self.leader();
         leader.watch_majority(own.log_wait_us, cx);
-        leader.slow_peers.search(ballot, leader.answered_us, cx);
+        // Among five, a transferee may not reach the others, and each election that fails takes several slow saves.
+        let may_stay = is_slow
+            && cx.settings.majority() > 2
+            && cx.settings.level >= Level::THIRD
+            && !own.is_leaving
+            && own.store_wait_us <= UNFIT.us(cx)
+            && !cx.peer_clocks.is_outlier(cx.me.replica);
+        leader.slow_peers.search(ballot, leader.answered_us, may_stay, cx);
+        let is_timely = |peer| leader.silent_us(peer, cx) <= cx.timing.quorum_us;
+        let is_needed = may_stay && !leader.slow_peers.may_do_without(own.log_wait_us, is_timely, cx);
+        let is_last_resort = is_last_resort || is_needed;
         if leader.is_majority_late(cx) && leader.awaits_disks(is_slow, log_hangs, is_last_resort, cx) {
             cx.mark(Mark::AwaitedSlowDisks);
         } else if leader.is_majority_late(cx) && !(log_hangs && leader.is_in_touch(true, cx)) {
@@ -24,7 +37,7 @@ impl Group {
             }
             self.detector.had_leader_us = None;
             self.step_down(cx);
-        } else {
+        } else if !is_needed {
             self.consult_policy(false, cx);
         }
     }
