@@ -16,11 +16,15 @@ use crate::{Error, files};
 const MEAN_BYTES_PER_S: u64 = 1 << 20;
 const LEAST_PERIOD: Duration = Duration::from_secs(20);
 
+fn period(store_bytes: u64) -> Duration {
+    LEAST_PERIOD.max(Duration::from_secs(store_bytes / MEAN_BYTES_PER_S))
+}
+
 impl Reader {
     /// Verifies the table that has waited longest, if it is due, at no more than `bytes_per_s`. After a start all are due.
     /// Returns the table's size. What it finds shows in [`damage`](Self::damage).
     pub fn scrub(&self, bytes_per_s: u64) -> Option<u64> {
-        let period = LEAST_PERIOD.max(Duration::from_secs(self.disk_bytes() / MEAN_BYTES_PER_S));
+        let period = period(self.disk_bytes());
         let table = {
             let manifest = self.store.versions.manifest();
             manifest
@@ -71,4 +75,11 @@ impl Reader {
         output.run.tables.iter().try_for_each(|table| table.verify(|_| ()))?;
         versions.commit_edit(|manifest| manifest.replace(space, run, table, output.run.tables)).map(drop)
     }
+}
+
+/// An open bug: `journal/bugs/damage-goes-unnoticed-for-hours.md`.
+#[test]
+#[should_panic(expected = "a table goes unread for over an hour")]
+fn every_table_of_a_large_store_is_read_within_an_hour() {
+    assert!(period(33_000_000_000).as_secs() <= 3_600, "a table goes unread for over an hour");
 }

@@ -3,7 +3,7 @@
 use skein_protocol::Waiting;
 use skein_sim::Disk;
 
-use crate::cluster::{DELAY_US, TestResult, ensure, node};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::seals::on_both_disks;
 use crate::shard::Shard;
 
@@ -436,4 +436,40 @@ fn a_machine_that_is_reverted_with_its_memory_looks_paused_and_loses_a_write() -
     };
     let (paused, reverted) = (seen_by_survivors(false)?, seen_by_survivors(true)?);
     ensure(paused == reverted, (paused, reverted))
+}
+
+/// An open bug: `journal/bugs/overlooked-fill-voids-a-sound-disk.md`.
+#[test]
+#[should_panic(expected = "a sound disk counts as lost")]
+fn a_fill_that_only_an_overlooked_peer_has_heard_of_voids_no_disk() {
+    let is_voided = |restarts| -> TestResult<bool> {
+        let (mut cluster, a, b, c) =
+            (TestCluster::new(settings(1))?, node("s0a")?, node("s0b")?, node("s0c")?);
+        // Each start draws other numbers for the later ones.
+        for _ in 0..restarts {
+            cluster.world.crash(c, 0);
+            cluster.world.start(c);
+            cluster.run(500_000)?;
+        }
+        let volume = cluster.world.swap_disk(a, Default::default());
+        cluster.world.set_clock(a, 600_000_000);
+        cluster.world.start(a);
+        cluster.run_until("s0a", "has saved")?;
+        cluster.world.crash(c, 0);
+        cluster.run(5_000)?;
+        cluster.world.crash(b, 0);
+        cluster.world.return_disk(a, volume);
+        cluster.world.set_clock(a, 0);
+        [a, c].into_iter().for_each(|node| cluster.world.start(node));
+        cluster.run(500_000)?;
+        cluster.world.confirm_not_restored(0);
+        cluster.run(3_000_000)?;
+        cluster.call("s0a", "set x0 a")?;
+        [a, c].into_iter().for_each(|node| cluster.world.crash(node, 0));
+        cluster.lines.clear();
+        [a, b, c].into_iter().for_each(|node| cluster.world.start(node));
+        cluster.run(3_000_000)?;
+        Ok(cluster.lines.iter().any(|line| line.text.contains("has filled another disk")))
+    };
+    assert!(!(0..8).any(|restarts| is_voided(restarts).unwrap()), "a sound disk counts as lost");
 }
