@@ -112,6 +112,8 @@ pub enum Event {
     DiskFull(bool),
     /// Most of a full disk's reserve is left, or no longer.
     Slack(bool),
+    /// Little more is left than it takes to rewrite a table, or no longer.
+    Depleted(bool),
     /// The disk is small, and so the margin of its reserve has only this many bytes.
     SmallMargin(u64),
     /// A read for a request takes long, or has ended.
@@ -147,6 +149,7 @@ impl Event {
             Self::DeliveriesWanted => replica.request_deliveries(),
             Self::DiskFull(is_full) => replica.set_disk_full(is_full),
             Self::Slack(has_slack) => replica.set_slack(has_slack),
+            Self::Depleted(is_depleted) => replica.set_depleted(is_depleted),
             Self::SmallMargin(bytes) => replica.set_small_margin(bytes),
             Self::ReadsStuck(are_stuck) => replica.set_reads_stuck(are_stuck),
             Self::Skip(ids) => replica.skip(ids),

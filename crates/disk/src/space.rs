@@ -35,7 +35,7 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
         &node.state().space;
     let (mut full_at, mut checkpoint_at) = (None, Instant::now());
     let (mut unsaved_bytes, mut written_at) = (0, Instant::now());
-    let (mut were_stuck, mut had_slack) = (false, false);
+    let (mut were_stuck, mut had_slack, mut was_depleted) = (false, false, false);
     let mut active_at = Instant::now();
     if let Some(bytes) = reserve.small_margin_bytes() {
         node.post(Event::SmallMargin(bytes));
@@ -59,6 +59,10 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
         let has_slack = reserve.has_slack(reclaim_bytes) && node.level() >= Level::THIRD;
         if std::mem::replace(&mut had_slack, has_slack) != has_slack {
             node.post(Event::Slack(has_slack));
+        }
+        let is_depleted = reserve.is_depleted(reclaim_bytes);
+        if std::mem::replace(&mut was_depleted, is_depleted) != is_depleted {
+            node.post(Event::Depleted(is_depleted));
         }
         full_at = (full || is_shard_full.load(Relaxed))
             .then(Instant::now)

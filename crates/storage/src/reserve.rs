@@ -103,6 +103,11 @@ impl Reserve {
         self.is_full && !is_refused && self.free_bytes >= reclaim_bytes + self.margin_bytes
     }
 
+    /// Whether the disk is full, and has less than half its margin left besides those.
+    pub fn is_depleted(&self, reclaim_bytes: u64) -> bool {
+        self.is_full && self.free_bytes < reclaim_bytes + self.margin_bytes / 2
+    }
+
     /// Takes, resizes or gives up the reserve, and returns whether the disk is full. `data_bytes` is the size of the store,
     /// `reclaim_bytes` is what it needs to reclaim space, and `write_failed` says that a write has found no room since the
     /// last call.

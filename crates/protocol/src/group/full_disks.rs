@@ -26,6 +26,8 @@ const PAGE_BYTES: u64 = 4 << 10;
 pub(crate) struct FullDisks {
     pub own: bool,
     pub has_own_slack: bool,
+    /// See [`Replica::set_depleted`](crate::Replica::set_depleted).
+    pub is_depleted: bool,
     /// Until when each replica's reserve counts as having slack.
     slack_until_us: [u64; MAX_REPLICAS],
     tell_us: u64,

@@ -296,6 +296,11 @@ impl Replica {
         self.group.store.reading_since_us = are_stuck.then_some(self.cx.now_us);
     }
 
+    /// Says whether its full disk has little more left than it takes to give space back.
+    pub fn set_depleted(&mut self, is_depleted: bool) {
+        self.group.full_disks.is_depleted = is_depleted;
+    }
+
     /// Has it never run the open transactions with these ids, since that panics. It votes against them, and delivers them without
     /// their writes. That breaks the promises for one that has committed, so only an operator may ask for it.
     pub fn skip(&mut self, ids: Vec<String>) {

@@ -16,6 +16,11 @@ impl World {
         self.machine_mut(node).process.as_mut().expect("only a running node does anything")
     }
 
+    /// Tells a running node whether its disk is [depleted](skein_protocol::Replica::set_depleted).
+    pub fn deplete_disk(&mut self, node: NodeId, is_depleted: bool) {
+        self.input(0, node, Input::Disk(skein_disk::Event::Depleted(is_depleted)));
+    }
+
     pub(super) fn check_commit(&mut self, node: NodeId) -> CheckResult {
         let process = self.process(node);
         let commit = process.replica.borrow().status().commit_index;

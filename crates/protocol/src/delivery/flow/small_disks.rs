@@ -17,9 +17,12 @@
 //! And a shard with small disks votes after those with large ones, since their new leaders cast
 //! votes unannounced. It can then still abandon the attempt.
 //!
+//! Even a delete stores the key's name twice, in a tombstone and in a deletion record. Once the leader's disk is **depleted**, those
+//! that free little more than that wait until space has come back, so that there is always room to rewrite a table.
+//!
 //! No delivery waits for room. It would keep its locks, and through the transactions behind it those of other shards.
 
-use skein_data::{Applied, ShardId, Timestamp, Verdict, View, run_within};
+use skein_data::{Applied, Key, Record, ShardId, Timestamp, Verdict, View, run_within};
 
 use super::slack::Ration;
 use super::{Objection, PartCosts, Throttle};
@@ -33,6 +36,12 @@ const MARGIN_REST_US: u64 = 150_000;
 /// checkpoint is written beside the last.
 const KEPT_SHARE: u64 = 4;
 
+/// On a depleted disk a delete goes ahead if it frees this many times what it stores.
+const LEAST_YIELD: u64 = 16;
+
+/// So do others, until they have stored this much.
+const DEPLETED_BYTES: u64 = 256 << 10;
+
 /// What a leader has lately used of a small margin.
 #[derive(Clone, Debug, Default)]
 pub(in crate::delivery) struct Room {
@@ -40,6 +49,8 @@ pub(in crate::delivery) struct Room {
     /// What the large parts are expected to take that may have had no vote yet.
     set_aside: Vec<(TxnId, u64)>,
     ration: Ration,
+    /// What such other deletes have stored since the disk became depleted.
+    depleted_bytes: u64,
 }
 
 /// A large decision that this leader has logged lately, and that is not forgotten yet.
@@ -72,7 +83,15 @@ impl Scheduler {
             && destinations
                 .iter()
                 .any(|&shard| shard != env.cx.me.shard && env.directory.has_small_disk(shard, env.cx));
-        if !(is_short || meets_small_disk) || logs_little() {
+        let is_judged = (is_short || meets_small_disk) && !logs_little();
+        if !env.group.full_disks.is_depleted {
+            self.room.depleted_bytes = 0;
+        }
+        let must_yield = env.group.full_disks.is_depleted
+            && part.is_allowed_when_full()
+            && !part.flushes()
+            && part.control().is_none();
+        if !is_judged && !must_yield {
             return Ok(true);
         }
         let (limits, window) = (&env.cx.settings.limits, self.timekeeper.window(env.cx));
@@ -92,6 +111,9 @@ impl Scheduler {
             return Ok(false);
         };
         self.throttle.charge(run.cost.total_bytes(), env.cx);
+        if must_yield {
+            return self.screen_yield(part, &run, store, env).map(|()| true);
+        }
         let bytes = part.disk_bytes(&run);
         // A script that is run again may take far less than its stale run.
         if let Some(notice) = part.lacks_room(id, bytes, env).filter(|_| part.program().is_none()) {
@@ -116,6 +138,32 @@ impl Scheduler {
             set_aside.push((id, bytes));
         }
         Ok(true)
+    }
+
+    /// Objects to a delete that a depleted disk should not store now.
+    fn screen_yield(
+        &mut self,
+        part: &PreparedPart,
+        run: &Applied,
+        store: &impl View,
+        env: &Env,
+    ) -> Result<(), Objection> {
+        let (stored_bytes, data) = (run.written_bytes(), self.overlay.over(store));
+        // The run has read only its header.
+        let has_pages = |record: Record| {
+            record.value.collection().is_some_and(|it| it.page_keys(&Key::all()).next().is_some())
+        };
+        if run.cost.bytes >= LEAST_YIELD * stored_bytes
+            || !env.group.must_stop_growth(env.cx)
+            || part.steps.iter().any(|step| data.get_if_cached(&step.key).flatten().is_some_and(has_pages))
+        {
+            return Ok(());
+        }
+        if self.room.depleted_bytes >= DEPLETED_BYTES {
+            return Err(Mark::AbandonedDiskFull.into());
+        }
+        self.room.depleted_bytes += stored_bytes;
+        Ok(())
     }
 
     /// Objects to a vote on this run if there is no room for it, or if a small disk, here or on another shard, is not ready for the verdicts.

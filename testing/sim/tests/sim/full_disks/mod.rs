@@ -496,3 +496,17 @@ fn replies_that_are_announced_one_by_one_do_not_use_up_the_deadline() -> TestRes
     let after_us = cluster.committed_after_us(ticket)?;
     ensure(after_us < 200 * DELAY_US, after_us)
 }
+
+#[test]
+fn deletes_that_free_little_wait_while_the_disk_is_depleted() -> TestResult {
+    let (mut cluster, name) = (TestCluster::new(settings(1))?, "k".repeat(4_000));
+    (0..60).try_for_each(|n| cluster.call("s0a", &format!("set {name}{n}-0 a")).map(drop))?;
+    cluster.call("s0a", &format!("set x0 {}", "v".repeat(25_000)))?;
+    fill_all(&mut cluster)?;
+    cluster.world.deplete_disk(node("s0a")?, true);
+    let refused = (0..60).find(|n| cluster.call("s0a", &format!("delete {name}{n}-0")).is_err());
+    ensure(refused > Some(0), refused)?;
+    cluster.call("s0a", "delete x0")?;
+    cluster.world.deplete_disk(node("s0a")?, false);
+    cluster.call("s0a", &format!("delete {name}59-0")).map(drop)
+}
