@@ -37,6 +37,8 @@ pub(super) struct Blocked {
     mistyped: BTreeSet<usize>,
     /// For each stream, the id up to which it has nothing to give.
     passed: Vec<StreamId>,
+    /// On the monotonic clock.
+    began_us: u64,
     deadline_us: u64,
     next: Next,
     /// What it gets at its timeout if no attempt has been answered.
@@ -69,6 +71,11 @@ pub(super) fn transaction<'a>(steps: impl Iterator<Item = (&'a Blob, Op)>) -> Tr
     Transaction { steps: (0..).zip(steps).map(step).collect(), token: None }
 }
 
+/// The steps of a read of streams, without those that it has been [given](super::stock) to share a transaction.
+pub(super) fn unguarded(steps: &[Step]) -> &[Step] {
+    if let [_, Step { op: Op::Expect(_), .. }, reads @ ..] = steps { reads } else { steps }
+}
+
 fn popped_type(pop: &Op) -> ValueType {
     match pop {
         Op::Collection(op) if matches!(**op, CollectionOp::List(_)) => ValueType::List,
@@ -84,11 +91,12 @@ pub(super) fn has_items(answer: &Answer) -> bool {
 impl Blocked {
     pub fn new(plan: Plan, now_us: u64) -> Option<Self> {
         let (mut planned, Waiting { timeout_ms, goal }) = (plan.transaction, *plan.waiting?);
-        if let Goal::Move(_) = goal {
-            // It may have been given a condition, to share a transaction, in vain.
-            planned.steps.drain(..planned.steps.len() - 1);
-            planned.steps[0].position = 0;
-        }
+        // It may have been given a condition, to share a transaction, in vain.
+        let own = match goal {
+            Goal::Move(_) => &planned.steps[planned.steps.len() - 1..],
+            _ => unguarded(&planned.steps),
+        };
+        planned = transaction(own.iter().map(|step| (&step.key.name, step.op.clone())));
         let look = match &goal {
             Goal::Pop { keys, .. } => transaction(keys.iter().map(|key| (key, Op::Type))),
             Goal::Move(source) => transaction([(source, Op::Type)].into_iter()),
@@ -114,6 +122,7 @@ impl Blocked {
             look,
             mistyped: BTreeSet::new(),
             passed: Vec::new(),
+            began_us: now_us,
             deadline_us: now_us.saturating_add(timeout_us),
             next: Next::Look,
             refusal: None,
@@ -146,6 +155,13 @@ impl Blocked {
                 if let Goal::Read { after, .. } = &self.goal {
                     let failing = self.mistyped.iter().flat_map(|&at| [at, after.len() + at]);
                     failing.for_each(|at| look.steps[at].op = Op::Type);
+                }
+                if let Goal::Read { after, limit } = &self.goal
+                    && let (&[Some(after)], &[awaited]) = (&after[..], &self.passed[..])
+                    && self.level >= Level::THIRD
+                {
+                    let op = Op::missed([after, awaited], *limit, now_us - self.began_us);
+                    look.steps.push(Step { op, ..look.steps[1].clone() });
                 }
                 return Ok(Request::Run(look.into()));
             }
