@@ -12,7 +12,7 @@ A successor that is filled from a snapshot records changes only from there on.
 
 ## Fix
 
-Once a successor has taken over, `skein replace` copies it the change log of the peer that reaches furthest back. It keeps that as it would a removed shard's, and reads it where its own has a gap. Another model found that the logs of removed shards had been left out, and they are now copied too.
+Once a successor has taken over, `skein replace` copies it [what its peers have](successors-inherit-a-gap.md) of the change log. It keeps that as it would a removed shard's, and reads it where its own has a gap. Another model found that the logs of removed shards had been left out, and they are now copied too.
 
 ## Test
 

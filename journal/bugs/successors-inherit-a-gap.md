@@ -1,6 +1,6 @@
-# Successors can get a change log that has a gap
+# Successors could get a change log that had a gap
 
-Status: open. A model testing copies found it.
+Status: fixed. A model testing copies found it.
 
 ## How it showed
 
@@ -8,12 +8,20 @@ One replica was stopped, and caught up from a snapshot. After the other two had 
 
 ## Cause
 
-[The copy for a successor](replacements-lose-recent-changes.md) comes from the peer whose log begins first, whatever gaps it has.
+[The copy for a successor](replacements-lose-recent-changes.md) came from the peer whose log began first, whatever gaps it had. Each heir of a removed shard likewise got one replica's log. And the replaced server was never asked, though it may be the only one to have some changes.
 
 ## Fix
 
-None has been tried. Peers would have to report their gaps.
+Both commands copy the union of all replicas' intact frames of the present origin. Before a promotion, a peer gets what only the old server has. A node reads the last of its files that has a block, and no longer just the last that begins before it.
 
 ## Test
 
-`testing/known-bugs/successors-inherit-a-gap.py`, which is expected to fail.
+`feed::replaced::a_cursor_outlasts_servers_whose_change_logs_all_have_gaps`, in which each change is on one replica only, and `inherited_files_may_overlap_in_any_order`.
+
+## Cost
+
+A peer's log is read up to any gap that it is to fill, also before the promotion. `--now` skips that first copy, and a shard of one replica has no peer for it.
+
+## Attempts that failed
+
+None was built. Nodes could have listed their gaps, but those of 0.2.0 cannot.

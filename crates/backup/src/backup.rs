@@ -129,7 +129,7 @@ impl Backup {
                     let Some(reason) = reason_for_base(&error) else { return Err(error) };
                     self.progress.say(&format!("Some moments cannot be restored: {reason}."));
                     run = tokio::select! {
-                        run = self.base_once_open() => run?,
+                        run = self.next_base() => run?,
                         () = &mut stop => return Err(error),
                     };
                 }
@@ -153,10 +153,15 @@ impl Backup {
         }
     }
 
-    async fn base_once_open(&self) -> Result<Run> {
+    /// What has ended the last chain, such as a disk that is filling, can end this attempt too.
+    async fn next_base(&self) -> Result<Run> {
         loop {
             match self.finished_run(None).await {
                 Err(error) if error.is::<Closed>() => {}
+                Err(error) if let Some(reason) = reason_for_base(&error) => {
+                    self.progress.say(&format!("A new base has failed, and will be tried again: {reason}."));
+                    sleep(SAVE_EVERY).await;
+                }
                 result => return result,
             }
         }

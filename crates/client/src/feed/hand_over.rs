@@ -1,11 +1,12 @@
 //! Saving the changes of a shard that is being removed, or whose servers are replaced.
 
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use hyper::{Method, StatusCode};
-use skein_changes::Head;
+use skein_changes::{Frame, OriginTag};
 use skein_data::ShardId;
 use tokio::time::timeout;
 
@@ -16,8 +17,9 @@ use super::source::Source;
 /// A replica that takes this much longer to answer than its peers counts as down.
 const STRAGGLER: Duration = Duration::from_secs(3);
 
-/// The queries for the files of a log that a successor has got from its peers, and for those that it has recorded.
-const PARTS: [&str; 2] = ["?earlier", ""];
+/// The queries for the files of a log that a node has recorded, and for those that it has got from its peers.
+const RECORDED: &str = "";
+const GIVEN: &str = "?earlier";
 
 /// Keeps the reason of a failure that another node may make up for.
 fn bear<T>(result: Result<T, Miss>, reason: &mut String) -> Result<Option<T>, FeedError> {
@@ -38,32 +40,50 @@ impl Source {
         let mut after = (*before).clone();
         after.nodes.remove(&shard);
         let holders = self.answering(before.holders(shard)).await?;
-        let heirs = self.answering(after.holders(shard)).await?;
+        let mut heirs = self.answering(after.holders(shard)).await?;
         for log in (0..before.shards).filter(|&log| before.holders(log) == before.holders(shard)) {
-            self.hand_over_log(&format!("{}/{log}", before.cluster), &holders, &heirs).await?;
+            let log = format!("{}/{log}", before.cluster);
+            let mut union = Union::new(self, &log, holders.iter().copied()).await?;
+            while let Some(found) = union.next().await? {
+                self.give(&log, found.frames, &mut heirs).await?;
+            }
         }
         Ok(())
     }
 
-    /// Gives the successor at this HTTP address the changes from before the snapshot that it was filled from. They would otherwise be gone
-    /// once all servers of its shard have been replaced. This needs the role `admin`.
-    pub async fn hand_down(&self, shard: ShardId, successor: &str) -> Result<(), FeedError> {
+    /// Gives the server at this HTTP address the changes that only its peers have, such as those from before the snapshot that it was filled
+    /// from. They would otherwise be gone once those have been replaced. This needs the role `admin`.
+    pub async fn hand_down(&self, shard: ShardId, heir: &str) -> Result<(), FeedError> {
         let directory = self.nodes.directory();
-        let nodes = self.answering(directory.holders(shard)).await?;
-        for log in (0..directory.shards).filter(|&log| directory.holders(log) == directory.holders(shard)) {
-            self.hand_down_log(&format!("{}/{log}", directory.cluster), &nodes, successor).await?;
+        let mut peers = self.answering(directory.holders(shard)).await?;
+        peers.retain(|&peer| peer != heir);
+        let mut failure = None;
+        for id in (0..directory.shards).filter(|&log| directory.holders(log) == directory.holders(shard)) {
+            let log = format!("{}/{id}", directory.cluster);
+            let holders = (id == shard).then_some(heir).into_iter().chain(peers.iter().copied());
+            let mut union = Union::new(self, &log, holders).await?;
+            while let Some(Found { holder, is_latest, frames }) = union.next().await? {
+                if holder != heir {
+                    self.give(&log, frames, &mut vec![heir]).await?;
+                } else if is_latest {
+                    // It records the rest itself.
+                    break;
+                }
+            }
+            failure =
+                failure.or(union.failure.filter(|_| union.parts.iter().all(|part| part.holder == heir)));
         }
-        Ok(())
+        failure.map_or(Ok(()), |reason| Err(FeedError::Unreachable(reason)))
     }
 
-    async fn hand_down_log(&self, log: &str, nodes: &[&str], successor: &str) -> Result<(), FeedError> {
-        let (mut starts, mut reason) = (Vec::new(), String::new());
-        for &node in nodes {
-            let start = bear(self.start_of(log, node).await, &mut reason)?.flatten();
-            starts.extend(start.map(|start| (start, node != successor, node)));
+    /// Has a peer keep the changes that only the server at this HTTP address has, which is about to be replaced. This needs the role `admin`.
+    pub async fn take_from(&self, shard: ShardId, leaving: &str) -> Result<(), FeedError> {
+        let directory = self.nodes.directory();
+        let up = self.answering(directory.holders(shard)).await?;
+        match up.iter().find(|&&peer| peer != leaving).filter(|_| up.contains(&leaving)) {
+            Some(peer) => self.hand_down(shard, peer).await,
+            None => Ok(()),
         }
-        let Some((_, true, holder)) = starts.into_iter().min() else { return Ok(()) };
-        bear(self.copy_log(log, holder, successor).await, &mut reason)?.ok_or(FeedError::Unreachable(reason))
     }
 
     /// Those of these nodes that are up, and at least one.
@@ -82,59 +102,17 @@ impl Source {
         if up.is_empty() { Err(FeedError::Unreachable(reason)) } else { Ok(up) }
     }
 
-    /// Replicas' logs can begin late or have gaps. So each heir gets another's, and one that begins earliest must reach some heir.
-    async fn hand_over_log(&self, log: &str, holders: &[&str], heirs: &[&str]) -> Result<(), FeedError> {
-        let (mut starts, mut reason) = (Vec::new(), String::new());
-        for &holder in holders {
-            let start = bear(self.start_of(log, holder).await, &mut reason)?;
-            starts.extend(start.map(|start| (start.unwrap_or(u64::MAX), holder)));
+    /// Sends a file to these nodes, and drops those that fail to take it, unless none is left.
+    async fn give(&self, log: &str, file: Bytes, heirs: &mut Vec<&str>) -> Result<(), FeedError> {
+        // Later files take precedence, as after a restart. An interrupted command may have left some.
+        let number = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
+        let (path, mut reason) = (format!("/inherit/{log}/{number}"), String::new());
+        for heir in std::mem::take(heirs) {
+            heirs.extend(
+                bear(self.ask(heir, Method::POST, &path, file.clone()).await, &mut reason)?.map(|_| heir),
+            );
         }
-        starts.sort_unstable();
-        let (mut turns, mut is_saved) = (starts.iter().cycle().peekable(), false);
-        for heir in heirs {
-            let Some((_, holder)) = turns.peek() else { break };
-            if bear(self.copy_log(log, holder, heir).await, &mut reason)?.is_some() {
-                is_saved = true;
-                turns.next();
-            }
-        }
-        if is_saved { Ok(()) } else { Err(FeedError::Unreachable(reason)) }
-    }
-
-    /// The block at which a holder's log begins, unless it is empty.
-    async fn start_of(&self, log: &str, holder: &str) -> Result<Option<u64>, Miss> {
-        for part in PARTS {
-            if let Some((_, contents)) = self.file(log, (holder, part), 0).await? {
-                return Ok(Head::decode(&contents).map(|(head, _)| head.stretch.from.index));
-            }
-        }
-        Ok(None)
-    }
-
-    async fn copy_log(&self, log: &str, holder: &str, heir: &str) -> Result<(), Miss> {
-        // Later files take precedence, as after a restart. An interrupted command may have left some of another replica's.
-        let mut copy = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        for part in PARTS {
-            let mut next = 0;
-            while let Some((number, contents)) = self.file(log, (holder, part), next).await? {
-                self.ask(heir, Method::POST, &format!("/inherit/{log}/{copy}"), contents).await?;
-                (next, copy) = (number.saturating_add(1), copy + 1);
-            }
-        }
-        Ok(())
-    }
-
-    /// The number and the contents of a log's first file from `number` on.
-    async fn file(
-        &self,
-        log: &str,
-        (holder, part): (&str, &str),
-        number: u64,
-    ) -> Result<Option<(u64, Bytes)>, Miss> {
-        let path = format!("/changes/{log}/file/{number}{part}");
-        let (status, file) = self.ask(holder, Method::GET, &path, Bytes::new()).await?;
-        let parts = file.split_last_chunk().filter(|_| status.is_success());
-        Ok(parts.map(|(contents, number)| (u64::from_le_bytes(*number), file.slice_ref(contents))))
+        if heirs.is_empty() { Err(FeedError::Unreachable(reason)) } else { Ok(()) }
     }
 
     async fn ask(
@@ -146,5 +124,116 @@ impl Source {
     ) -> Result<(StatusCode, Bytes), Miss> {
         let node = (address, self.nodes.credentials.as_ref());
         call(&mut None, node, (method, path, body), 3 * START_TIMEOUT).await
+    }
+}
+
+/// The frames of a file, up to any that is torn or damaged. They have no gap.
+struct LogFile {
+    origin: OriginTag,
+    /// The last block before them, and their own last.
+    blocks: Range<u64>,
+    frames: Bytes,
+}
+
+impl LogFile {
+    fn of(contents: Bytes) -> Option<Self> {
+        let mut rest = &contents[..];
+        let mut stretches = std::iter::from_fn(|| Some(Frame::take(&mut rest)?.stretch));
+        let first = stretches.next()?;
+        let blocks = first.from.index..stretches.last().unwrap_or(first).to.index;
+        Some(Self { origin: first.origin, blocks, frames: contents.slice(..contents.len() - rest.len()) })
+    }
+}
+
+/// The files that one node has recorded, or has been given.
+struct Part<'a> {
+    holder: &'a str,
+    query: &'static str,
+    /// The number from which to fetch the next, unless there is none.
+    next: Option<u64>,
+    /// The last that was fetched.
+    file: Option<LogFile>,
+}
+
+/// A file that adds to a [`Union`].
+struct Found<'a> {
+    holder: &'a str,
+    /// It is the last that its holder has recorded.
+    is_latest: bool,
+    frames: Bytes,
+}
+
+/// All that several nodes have of one log. The copy of each can begin late, end early, or have gaps.
+struct Union<'a> {
+    source: &'a Source,
+    log: &'a str,
+    /// Each is read only as far as those before it have a gap.
+    parts: Vec<Part<'a>>,
+    /// The shard's present one. A node may have been given files before a forced recovery.
+    origin: Option<OriginTag>,
+    /// The last block so far.
+    reached: u64,
+    /// Why a node has been left out.
+    failure: Option<String>,
+}
+
+impl<'a> Union<'a> {
+    async fn new(
+        source: &'a Source,
+        log: &'a str,
+        holders: impl Iterator<Item = &'a str>,
+    ) -> Result<Self, FeedError> {
+        let parts = |holder| [RECORDED, GIVEN].map(|query| Part { holder, query, next: Some(0), file: None });
+        let mut union = Self {
+            source,
+            log,
+            parts: holders.flat_map(parts).collect(),
+            origin: None,
+            reached: 0,
+            failure: None,
+        };
+        while let Some(at) = union.parts.iter().position(|part| part.next == Some(0)) {
+            union.fetch(at).await?;
+        }
+        let mut recorded = union.parts.iter().filter(|part| part.query == RECORDED);
+        union.origin = recorded.find_map(|part| Some(part.file.as_ref()?.origin));
+        Ok(union)
+    }
+
+    /// A file that follows on those so far, or else the first after them.
+    async fn next(&mut self) -> Result<Option<Found<'a>>, FeedError> {
+        loop {
+            let is_new = |file: &&LogFile| Some(file.origin) == self.origin && file.blocks.end > self.reached;
+            let start = |part: &Part| match part.file.as_ref().filter(is_new) {
+                Some(file) => Some(file.blocks.start.max(self.reached)),
+                None => part.next.map(|_| self.reached),
+            };
+            let starts = self.parts.iter().enumerate().filter_map(|(at, part)| Some((start(part)?, at)));
+            let Some((_, at)) = starts.min() else { return Ok(None) };
+            let Part { holder, query, ref file, .. } = self.parts[at];
+            let new = file.as_ref().filter(is_new).map(|file| (file.blocks.end, file.frames.clone()));
+            let is_last = self.fetch(at).await?;
+            if let Some((end, frames)) = new {
+                self.reached = end;
+                return Ok(Some(Found { holder, is_latest: is_last && query == RECORDED, frames }));
+            }
+        }
+    }
+
+    /// Fetches a part's next file, and returns whether it has had its last. A node that fails is left out, unless all have.
+    async fn fetch(&mut self, at: usize) -> Result<bool, FeedError> {
+        let (part, mut reason) = (&mut self.parts[at], String::new());
+        let (holder, path) =
+            (part.holder, format!("/changes/{}/file/{}{}", self.log, part.next.unwrap_or(0), part.query));
+        let answer = self.source.ask(holder, Method::GET, &path, Bytes::new()).await;
+        let Some((status, body)) = bear(answer, &mut reason)? else {
+            self.parts.retain(|part| part.holder != holder);
+            self.failure = Some(reason.clone());
+            return if self.parts.is_empty() { Err(FeedError::Unreachable(reason)) } else { Ok(false) };
+        };
+        let file = body.split_last_chunk().filter(|_| status.is_success());
+        part.next = file.map(|(_, number)| u64::from_le_bytes(*number).saturating_add(1));
+        part.file = file.and_then(|(contents, _)| LogFile::of(body.slice_ref(contents)));
+        Ok(part.next.is_none())
     }
 }

@@ -101,7 +101,7 @@ async fn file(
     let log = any_log_of(&node, cluster, shard).await?;
     let next = move || {
         let log = if query.is_some() { log.inherited(shard) } else { Some(log) };
-        log.map_or(Ok(None), |log| log.file_from(number))
+        Ok(log.and_then(|log| log.file_from(number)))
     };
     let Some((number, mut contents)) = on_disk(next).await? else {
         return Ok(Vec::new());

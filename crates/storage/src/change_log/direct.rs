@@ -35,9 +35,15 @@ pub(super) struct Appender {
 }
 
 impl Appender {
-    pub fn create(path: &Path) -> io::Result<Self> {
-        let file = open(|| File::options().write(true).create(true).truncate(true), path)?;
-        Ok(Self { file, buffer: Pages::default(), offset: 0, filled: 0 })
+    /// Goes on after the first `bytes` of a file, or makes it.
+    pub fn open(path: &Path, bytes: u64) -> io::Result<Self> {
+        let file = open(|| File::options().write(true).create(bytes == 0).truncate(bytes == 0), path)?;
+        let offset = bytes - bytes % PAGE_BYTES as u64;
+        let mut appender = Self { file, buffer: Pages::default(), offset, filled: 0 };
+        if offset < bytes {
+            appender.push(&read(path, offset, bytes)?)?;
+        }
+        Ok(appender)
     }
 
     pub fn push(&mut self, mut bytes: &[u8]) -> io::Result<()> {

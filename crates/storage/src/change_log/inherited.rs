@@ -41,13 +41,17 @@ impl ChangeLog {
             .for_each(|shard| self.note_inherited(shard));
     }
 
-    /// The number and the contents of the first file from `number` on, if there is one.
-    pub fn file_from(&self, number: u64) -> io::Result<Option<(u64, Vec<u8>)>> {
-        let next =
-            self.state.lock().segments.iter().find(|it| it.number >= number).map(|it| (it.number, it.bytes));
-        let Some((number, bytes)) = next else { return Ok(None) };
-        self.write();
-        Ok(Some((number, super::direct::read(&self.path(number), 0, bytes)?)))
+    /// The number and the contents of the first file from `number` on, if there is one. One that has just been deleted, or cannot be read,
+    /// has no contents.
+    pub fn file_from(&self, number: u64) -> Option<(u64, Vec<u8>)> {
+        let (number, bytes) = self
+            .state
+            .lock()
+            .segments
+            .iter()
+            .find(|it| it.number >= number)
+            .map(|it| (it.number, it.bytes))?;
+        Some((number, self.frames(number, 0, bytes).unwrap_or_default()))
     }
 
     /// Saves a [file](Self::file_from) of a shard that is being removed, unless there is no room for it.
@@ -76,8 +80,11 @@ impl ChangeLog {
         Some(self.inherited.lock().get_mut(&shard)?.log.insert(log).clone())
     }
 
-    /// Deletes the inherited logs that have been kept for `keep_ms`.
-    pub(super) fn trim_inherited(&self, keep_ms: u64) {
+    /// Deletes the inherited logs that have been kept for `keep_ms`, or all if they do not fit in the `room_bytes` of a full disk.
+    pub(super) fn trim_inherited(&self, keep_ms: u64, room_bytes: Option<u64>) {
+        let shards = Vec::from_iter(self.inherited.lock().keys().copied());
+        let sizes = shards.into_iter().filter_map(|shard| Some(self.inherited(shard)?.bytes()));
+        let keep_ms = if room_bytes.is_some_and(|room| sizes.sum::<u64>() > room) { 0 } else { keep_ms };
         let is_old = |_: &ShardId, it: &mut Inherited| it.since.elapsed().as_millis() >= keep_ms.into();
         let old = Vec::from_iter(self.inherited.lock().extract_if(.., is_old));
         old.into_iter().for_each(|(shard, _)| _ = files::remove_tree(&self.folder_of(shard)));

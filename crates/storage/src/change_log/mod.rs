@@ -1,7 +1,7 @@
 //! A replica's change log: [frames](skein_changes::Frame) in numbered files, which are deleted from the oldest on.
 //!
 //! No commit depends on it. It is synced only before a checkpoint is saved, since a restart applies the log from there and so writes
-//! the rest again, to a new file. Any failure leaves a gap, and readers then turn to another replica.
+//! the rest again, to a new file. A failure that lasts leaves a gap, and readers then turn to another replica.
 
 mod direct;
 mod inherited;
@@ -21,7 +21,8 @@ use skein_env::sync::Mutex;
 use skein_format::{Edge, Stretch};
 
 use self::direct::Appender;
-use crate::files;
+use crate::error::At;
+use crate::{Error, files};
 
 pub(crate) const FOLDER: &str = "changes";
 
@@ -30,6 +31,9 @@ const SEGMENT_BYTES: u64 = 16 << 20;
 /// How much stays in memory after it has been written, for the readers that keep up.
 const CACHED_BYTES: usize = 4 << 20;
 const CACHED_FRAMES: usize = 256;
+
+/// So much waits in memory for a disk that has no room.
+const WAITING_BYTES: usize = 16 << 20;
 
 /// A file takes at most this part of the time or the room that the log has, since files are deleted whole.
 const SEGMENT_SHARE: u64 = 16;
@@ -174,7 +178,7 @@ impl ChangeLog {
         state.unwritten_bytes
     }
 
-    /// Writes the frames that are only in memory. A file that cannot be written is given up.
+    /// Writes the frames that are only in memory. A file that cannot be written is given up, unless its frames can wait for room.
     pub fn write(&self) {
         let mut appender = self.appender.lock();
         let state = self.state.lock();
@@ -182,15 +186,20 @@ impl ChangeLog {
         drop(state);
         for frames in frames.chunk_by(|one, next| one.number == next.number) {
             let number = frames[0].number;
-            let result = self
-                .write_to(&mut appender, frames)
-                .inspect_err(|error| tracing::debug!(%error, "leaves a gap in its change log"));
+            let result = self.write_to(&mut appender, frames).at(&self.folder).inspect_err(|error| {
+                tracing::debug!(%error, "cannot write its change log");
+                *appender = None;
+            });
             let mut state = self.state.lock();
-            state.discard(|segment| segment.number == number && result.is_err());
+            let can_wait =
+                matches!(result, Err(Error::DiskFull { .. })) && state.unwritten_bytes <= WAITING_BYTES;
+            state.discard(|segment| segment.number == number && result.is_err() && !can_wait);
             if !state.segments.iter().any(|segment| segment.number == number) {
                 // It may have been deleted before it was made.
                 state.obsolete.push(number);
                 *appender = None;
+            } else if can_wait {
+                return;
             } else if state.unsynced.last() != Some(&number) {
                 state.unsynced.push(number);
             }
@@ -202,12 +211,13 @@ impl ChangeLog {
 
     fn write_to(&self, appender: &mut Option<(u64, Appender)>, frames: &[Recent]) -> io::Result<()> {
         let Recent { number, offset, .. } = frames[0];
-        if offset == 0 {
-            fs::create_dir_all(&self.folder)?;
-            *appender = Some((number, Appender::create(&self.path(number))?));
-        }
-        let (_, file) =
-            appender.as_mut().filter(|(open, _)| *open == number).ok_or(io::ErrorKind::NotFound)?;
+        let (_, file) = match appender.take().filter(|(open, _)| *open == number) {
+            Some(open) => appender.insert(open),
+            None => {
+                fs::create_dir_all(&self.folder)?;
+                appender.insert((number, Appender::open(&self.path(number), offset)?))
+            }
+        };
         frames.iter().try_for_each(|recent| file.push(&recent.frame))?;
         file.flush()
     }
@@ -257,7 +267,7 @@ impl ChangeLog {
         let obsolete = std::mem::take(&mut state.obsolete);
         drop(state);
         obsolete.into_iter().for_each(|number| files::remove(&self.path(number)));
-        self.trim_inherited(if spare_bytes == 0 { 0 } else { keep_ms });
+        self.trim_inherited(keep_ms, (spare_bytes == 0).then(|| room_bytes - bytes));
     }
 
     /// The last stretch that this process has applied, while the shard records.
@@ -273,8 +283,14 @@ impl ChangeLog {
     /// The next frames that a reader lacks, as they are stored. There are none if this replica has applied no more.
     pub fn read(&self, want: Want) -> Result<Vec<u8>, Gap> {
         let state = self.state.lock();
-        // After a restart two files overlap, and the end of the earlier one may be torn.
-        let segment = state.segments.iter().rfind(|segment| want.is_past(segment.first.from));
+        // After a restart two files overlap, and the end of the earlier one may be torn. Inherited ones can be in any order.
+        let segment = state.segments.iter().rfind(|segment| {
+            want.is_past(segment.first.from)
+                && segment
+                    .ends
+                    .as_ref()
+                    .is_none_or(|ends| ends.last().is_some_and(|&(end, _)| !want.is_past(end)))
+        });
         if let Some(&Segment { number, bytes, ends: None, .. }) = segment {
             drop(state);
             self.find_frames(number, bytes);
@@ -294,6 +310,13 @@ impl ChangeLog {
                 Err(Gap)
             };
         };
+        drop(state);
+        self.frames(number, start, end)
+    }
+
+    /// A file's frames from the offset `start` up to `end`, whether or not they have been written.
+    fn frames(&self, number: u64, start: u64, end: u64) -> Result<Vec<u8>, Gap> {
+        let state = self.state.lock();
         let cached =
             state.recent.iter().filter(|it| it.number == number && (start..end).contains(&it.offset));
         let cached = Vec::from_iter(cached.cloned());

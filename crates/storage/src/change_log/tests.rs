@@ -59,13 +59,49 @@ fn it_keeps_its_time_unless_it_lacks_room() {
 }
 
 #[test]
+fn frames_wait_for_a_disk_that_is_briefly_full() {
+    let disk = Disk::new("/waiting", 0);
+    disk.mount();
+    let log = ChangeLog::open(disk.root().join(FOLDER));
+    log.set_least_room(8 << 20);
+    let (mut all, mut rng) = (Vec::new(), fastrand::Rng::with_seed(1));
+    log.inherit(7, 0, &Head::encode(block(1), &[])).unwrap();
+    for index in 1..=40 {
+        disk.set_fill(rng.bool().then(|| Fill::Leaving(rng.u64(..30_000))));
+        let body = vec![index as u8; rng.usize(..60_000)];
+        log.append(block(index), &body);
+        all.push([Head::encode(block(index), &body), body].concat());
+        log.write();
+        log.trim(600_000, 0);
+    }
+    disk.set_fill(None);
+    log.sync();
+    let log = ChangeLog::open(disk.root().join(FOLDER));
+    for (after, frame) in (0..).zip(all) {
+        assert!(log.read(Want { above: 0, after }).is_ok_and(|read| read.starts_with(&frame)), "{after}");
+    }
+    assert!(log.inherited(7).is_some());
+}
+
+#[test]
+fn inherited_files_may_overlap_in_any_order() {
+    let folder = tempfile::tempdir().unwrap();
+    let heir = ChangeLog::open(folder.path().into());
+    for (number, blocks) in (0..).zip([1..=6, 2..=3, 6..=8]) {
+        let frames = Vec::from_iter(blocks.flat_map(|index| Head::encode(block(index), &[])));
+        heir.inherit(7, number, &frames).unwrap();
+    }
+    assert_eq!(read_all(&heir.inherited(7).unwrap(), 0), Ok(Vec::from_iter(1..=8)));
+}
+
+#[test]
 fn a_write_that_fails_is_a_gap() {
     let disk = Disk::new("/changes", 0);
     disk.mount();
     let log = ChangeLog::open(disk.root().join(FOLDER));
     log.append(block(1), &[]);
     disk.set_fill(Some(Fill::Leaving(0)));
-    log.append(block(2), &[0; 100_000]);
+    log.append(block(2), &vec![0; WAITING_BYTES]);
     log.write();
     disk.set_fill(None);
     log.append(block(3), &[]);
@@ -77,9 +113,9 @@ fn an_inherited_log_outlasts_a_restart_but_not_its_time() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [leaving, heir] = folders.each_ref().map(|folder| ChangeLog::open(folder.path().into()));
     (3..=4).for_each(|index| _ = leaving.append(block(index), &[]));
-    let (number, contents) = leaving.file_from(0).unwrap().unwrap();
+    let (number, contents) = leaving.file_from(0).unwrap();
     heir.inherit(7, number, &contents).unwrap();
-    assert!(leaving.file_from(number + 1).unwrap().is_none());
+    assert!(leaving.file_from(number + 1).is_none());
 
     let heir = ChangeLog::open(folders[1].path().into());
     heir.trim(600_000, u64::MAX);

@@ -294,6 +294,9 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
         say!("{} has caught up. Run the command without --no-promote to promote it.", learner.id);
         return Ok(());
     }
+    if !args.now {
+        save_changes(&cluster, place);
+    }
     let _lock = lock_folder(&args.dir, place)?;
     let cluster = RemoteCluster::load(&args.dir)?;
     let turn = Turn::new(&cluster, place);
@@ -334,6 +337,16 @@ fn take_over(args: &Args, place: NodeId, turn: &Turn) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+/// The replacement goes on even if this fails, since no commit depends on those changes.
+fn save_changes(cluster: &RemoteCluster, place: NodeId) {
+    let NodeConfig { id, http, .. } = cluster.config.node(place);
+    if let Err(error) =
+        with_source(cluster, async |source| Ok(source.take_from(place.shard, &http.to_string()).await?))
+    {
+        say_err!("warning: feeds and backups lose any recent changes that only {id} has: {error:#}\n");
+    }
 }
 
 /// The replacement stands even if this fails, and the peers still have those changes.

@@ -1,5 +1,7 @@
 //! A following backup goes on saving, whatever befalls the nodes, and offers only the moments that it has.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -8,8 +10,8 @@ use skein_check::unix_ms;
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Spec};
 
-use super::Place;
 use super::moments::reach_ms;
+use super::{Place, Running};
 use crate::harness::{Cluster, eventually, ok, succeeds};
 
 #[test]
@@ -106,4 +108,34 @@ fn it_ends_with_an_error_once_its_place_cannot_be_read() {
     let mut following = place.follow(&cluster);
     std::fs::remove_file(format!("{}/skein-backup", place.name)).unwrap();
     eventually("its end", || following.0.try_wait().unwrap().is_some_and(|status| !status.success()));
+}
+
+#[test]
+fn a_second_gap_during_its_new_base_does_not_end_it() {
+    let cluster = Cluster::start_after(Spec::default(), 1, |local, _| {
+        let config = std::fs::read_to_string(local.config_path()).unwrap();
+        std::fs::write(local.config_path(), format!("keep_changes = \"3s\"\n{config}")).unwrap();
+        local
+    });
+    (0..12).for_each(|n| _ = cluster.ask("s0a", &[format!("SETRANGE pad{n} 500000 x")]));
+    let (place, (output, pipe)) = (Place::folder(), std::io::pipe().unwrap());
+    let mut command = place.backup(&cluster, "--follow --rate 2MB");
+    let following =
+        Running(command.stdin(Stdio::null()).stdout(pipe.try_clone().unwrap()).stderr(pipe).spawn().unwrap());
+    drop(command);
+    let signal = |signal| kill_process(Pid::from_child(&following.0), signal).unwrap();
+    let mut lines = BufReader::new(output).lines().map(Result::unwrap);
+    for stage in ["following", "Copying all data"] {
+        assert!(lines.any(|line| line.contains(stage)));
+        signal(Signal::STOP);
+        let is_empty =
+            |id| cluster.local.data_dir(id).join("changes").read_dir().is_ok_and(|files| files.count() == 0);
+        eventually("the changes to go", || {
+            cluster.ask("s0a", &["INCR n"]);
+            cluster.ids().into_iter().all(is_empty)
+        });
+        signal(Signal::CONT);
+    }
+    let resumed_ms = unix_ms();
+    eventually("a later save", || reach_ms(&place) > resumed_ms);
 }

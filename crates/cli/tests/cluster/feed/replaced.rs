@@ -62,6 +62,44 @@ fn a_cursor_outlasts_the_replacement_of_every_server_from_snapshots() {
     assert_eq!(feed.transaction(), json!([set("seat", "ann")]));
 }
 
+/// Sets `key` to 0, 1 and 2. Each replica of the shard keeps only one of those changes. Returns a cursor from before them.
+fn write_with_gaps(cluster: &Cluster, shard: u16, key: &str) -> String {
+    let runtime = Runtime::new().unwrap();
+    let source = runtime.block_on(Source::connect([&cluster.node("s0a").client], None)).unwrap();
+    let (cursor, ids) = (runtime.block_on(source.now()).unwrap(), cluster.replicas(shard));
+    for number in 0..3 {
+        cluster.ask("s0a", &[format!("SET {key} kept-by-{number}")]);
+        // The next change is in another file, and no restart writes this one again.
+        crate::limits::restart_all(cluster);
+    }
+    cluster.local.stop().unwrap();
+    for (number, id) in ids.iter().enumerate() {
+        for file in cluster.local.data_dir(id).join("changes").read_dir().unwrap() {
+            let path = file.unwrap().path();
+            let text = String::from_utf8_lossy(&std::fs::read(&path).unwrap()).into_owned();
+            if text.contains("kept-by-") && !text.contains(&format!("kept-by-{number}")) {
+                std::fs::remove_file(path).unwrap();
+            }
+        }
+    }
+    cluster.local.start().unwrap();
+    cursor.to_string()
+}
+
+#[test]
+fn a_cursor_outlasts_servers_whose_change_logs_all_have_gaps() {
+    for commands in
+        [&["replace s1a", "replace s1b", "replace s1c"][..], &["remove-shard 1", "replace s0a --now"]]
+    {
+        let cluster = Cluster::start(2);
+        let key = cluster.key(1, "seat");
+        let cursor = write_with_gaps(&cluster, 1, &key);
+        commands.iter().for_each(|words| _ = succeeds(&mut skein(cluster.local.dir(), words)));
+        let mut feed = Lines::of(&mut skein(cluster.local.dir(), &format!("feed --from {cursor}")));
+        (0..3).for_each(|n| assert_eq!(feed.transaction(), json!([set(&key, &format!("kept-by-{n}"))])));
+    }
+}
+
 #[test]
 fn a_cursor_outlasts_the_replacement_of_a_removed_shards_heirs() {
     let (cluster, runtime) = (Cluster::start(2), Runtime::new().unwrap());
