@@ -53,7 +53,7 @@ is the next suspect: it allows 2 MiB of uncommitted large work, and rests as lon
 ## What is left
 
 - A plain backup that comes later than `keep_changes` after the last copies everything.
-- An export holds one slot's collections in memory, and a restore one slot's changes.
+- An export held one slot's collections in memory, and a restore one slot's changes. That is [fixed](bugs/slot-must-fit-in-memory.md).
 - While a leader's wall clock is ahead, its transactions end any `--until` that lies before their time. That errs on the early side.
 - No checker of the simulator knows backups. It has directed tests of a restore's steps, and the replay has a model of its own.
 

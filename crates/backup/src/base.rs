@@ -115,6 +115,9 @@ impl Copier {
             for number in 0..objects {
                 self.place.delete(&self.run.rows(first, ended, number)).await?;
             }
+            if objects > 0 {
+                patience.renew();
+            }
             patience.bear(error).await.with_context(|| format!("cannot copy slot {first}"))?;
         }
     }

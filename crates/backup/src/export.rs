@@ -1,23 +1,27 @@
 //! Printing all keys of one moment, from a backup in a temporary folder.
 
+use std::cell::Cell;
 use std::io::Write;
 
 use anyhow::{Context, Result, bail};
 use skein_cluster::RemoteCluster;
 use skein_data::{
-    Glob, HashOp, Key, ListOp, Op, Output, Part, RangeQuery, Record, Records, SetOp, SortedSetOp, Space,
-    Span, Step, StreamContents, StreamId, StreamOp, TokenWindow, Value, ValueType, Verdict, certify,
+    Blob, Glob, HashOp, Key, ListOp, Op, Output, Part, RangeQuery, Record, SetOp, SortedSetOp, Space, Span,
+    Step, Stream, StreamContents, StreamId, StreamOp, TokenWindow, Value, ValueType, Verdict, View, certify,
 };
 use skein_import::json::Export;
-use skein_rdb::Element;
+use skein_rdb::{Element, GroupPart};
 
 use crate::backup::Backup;
+use crate::big_map::BigMap;
 use crate::place::Place;
 use crate::progress::Progress;
 use crate::replay::{Cut, PieceRows, Replay};
 
 /// How many elements are read from a collection at a time, unless they are too large for that.
 const ELEMENTS_AT_ONCE: u32 = 1_024;
+
+const NO_GROUPS: &str = "a part of its groups is missing";
 
 /// Writes a [line](skein_import::json) for each key that matches, as it was at a mark.
 pub async fn export(
@@ -31,15 +35,14 @@ pub async fn export(
     let place = Place::create(&folder.path().join("backup").to_string_lossy())?;
     let chain = Backup::new(cluster, place.clone(), progress.clone()).await?.run(None).await?.chain;
     let replay = Replay::new(&place, &chain, Cut::At(chain.last), &progress).await?;
-    // The collections of one slot, with their pages.
-    let (mut collections, mut last_slot) = (Records::new(), 0);
+    let (mut collections, mut last_slot) = (Collections::default(), 0);
     let mut out = Export::new(out);
     for &piece in &replay.pieces {
         let mut rows = PieceRows::new(replay.clone(), piece);
         while let Some(batch) = rows.next().await? {
             for (slot, key, record) in batch {
                 if slot != std::mem::replace(&mut last_slot, slot) {
-                    write_collections(&std::mem::take(&mut collections), &mut out)?;
+                    std::mem::take(&mut collections).write(&mut out)?;
                 }
                 let has_ended = record.deadline_ms.is_some_and(|ms| replay.has_passed(slot, ms));
                 if key.space == Space::Token
@@ -52,12 +55,13 @@ pub async fn export(
                     Some(value) => {
                         out.write_key(&key.name, [Element::String(value.clone())], deadline(&record))?
                     }
-                    None => _ = collections.insert(key, record),
+                    None if key.space == Space::Data => collections.headers.insert(key, record)?,
+                    None => collections.pages.insert(key, record)?,
                 }
             }
         }
     }
-    write_collections(&collections, &mut out)?;
+    collections.write(&mut out)?;
     Ok(out.finish()?)
 }
 
@@ -65,20 +69,50 @@ fn deadline(record: &Record) -> Option<i64> {
     record.deadline_ms.map(|ms| ms.try_into().unwrap_or(i64::MAX))
 }
 
-fn write_collections(records: &Records, out: &mut Export<impl Write>) -> Result<()> {
-    for (key, record) in records.iter().filter(|(key, _)| key.space == Space::Data) {
-        let elements =
-            Collection { key, records }.elements(record).with_context(|| format!("cannot read {key:?}"))?;
-        out.write_key(&key.name, elements, deadline(record))?;
+/// Those of one slot.
+#[derive(Default)]
+struct Collections {
+    headers: BigMap<Record>,
+    pages: BigMap<Record>,
+}
+
+impl Collections {
+    fn write(mut self, out: &mut Export<impl Write>) -> Result<()> {
+        while let Some((key, header)) = &self.headers.pop()? {
+            let collection = Collection { key, header, pages: &self.pages, failure: None.into() };
+            let written = collection.elements(&mut |element| Ok(out.element(&key.name, element)?));
+            collection
+                .failure
+                .take()
+                .map_or(written, Err)
+                .with_context(|| format!("cannot export {key:?}"))?;
+            out.end_key(deadline(header))?;
+        }
+        Ok(())
     }
-    Ok(())
 }
 
 /// It is read by the same steps that a shard would run.
 struct Collection<'a> {
     key: &'a Key,
-    records: &'a Records,
+    header: &'a Record,
+    pages: &'a BigMap<Record>,
+    /// Why a page has seemed to be missing.
+    failure: Cell<Option<anyhow::Error>>,
 }
+
+impl View for Collection<'_> {
+    const IS_PARTIAL: bool = true;
+
+    fn get(&self, key: &Key) -> Option<Record> {
+        if key == self.key {
+            return Some(self.header.clone());
+        }
+        self.pages.get(key).map_err(|error| self.failure.set(Some(error))).ok()?
+    }
+}
+
+type Sink<'a> = &'a mut dyn FnMut(Element) -> Result<()>;
 
 impl Collection<'_> {
     /// The output of the operation for as many elements as fit in one.
@@ -86,7 +120,7 @@ impl Collection<'_> {
         let mut count = ELEMENTS_AT_ONCE;
         loop {
             let steps = vec![Step { position: 0, key: self.key.clone(), op: op(count).into() }];
-            match certify(&Part { steps, ..Part::default() }, TokenWindow::default(), self.records) {
+            match certify(&Part { steps, ..Part::default() }, TokenWindow::default(), self) {
                 Verdict::Yes(mut outputs) => {
                     return Ok(outputs.pop().map_or(Output::Nil, |(_, output)| output));
                 }
@@ -96,60 +130,86 @@ impl Collection<'_> {
         }
     }
 
-    fn elements(&self, record: &Record) -> Result<Vec<Element>> {
-        let (kind, mut all, mut cursor, mut last_id) = (record.value.kind(), Vec::new(), 0, StreamId::MIN);
-        loop {
-            let done = all.len();
-            let (first, last) = (done as i64, |count| done as i64 + i64::from(count) - 1);
-            match kind {
-                ValueType::List => all.extend(
-                    self.read(|count| ListOp::Range(first, last(count)))?
-                        .elements()
-                        .into_iter()
-                        .map(Element::Item),
-                ),
-                ValueType::SortedSet => {
-                    let range =
-                        |count| RangeQuery { span: Span::Indexes(first, last(count)), ..RangeQuery::ALL };
-                    let members = self.read(|count| SortedSetOp::Range(range(count)))?.scored_members();
-                    all.extend(members.into_iter().map(|(score, member)| Element::Scored(member, score)));
-                }
-                ValueType::Stream => {
-                    let (info, some) = (
-                        self.read(|_| StreamOp::Info)?,
-                        self.read(|count| StreamOp::after(last_id, count.into()))?,
-                    );
-                    let stream = StreamContents::from_outputs(&info, &some).context("it is no stream")?;
-                    let Some(&(id, _)) = stream.entries.last() else {
-                        let Value::Stream(header) = &record.value else { bail!("it is no stream") };
-                        let groups =
-                            header.groups(self.key, self.records).context("its groups are missing")?;
-                        all.extend(groups.into_iter().flat_map(Element::of_group));
-                        all.push(Element::Counters(stream.counters));
-                        return Ok(all);
-                    };
-                    last_id = id;
-                    all.extend(stream.entries.into_iter().map(|(id, words)| Element::Entry(id, words)));
-                }
-                _ => {
-                    let is_set = kind == ValueType::Set;
-                    let scan = |count| match is_set {
-                        true => Op::from(SetOp::Scan { cursor, count }),
-                        false => HashOp::Scan { cursor, count }.into(),
-                    };
-                    let Output::Fields { next, fields } = self.read(scan)? else { bail!("it has no fields") };
-                    let element = |(name, value)| {
-                        if is_set { Element::Member(name) } else { Element::Field(name, value) }
-                    };
-                    all.extend(fields.into_iter().map(element));
-                    cursor = next;
-                    if cursor == 0 {
-                        return Ok(all);
-                    }
-                }
+    fn elements(&self, sink: Sink) -> Result<()> {
+        match (&self.header.value, self.header.value.kind()) {
+            (Value::Stream(header), _) => self.stream(header, sink),
+            (_, kind @ (ValueType::List | ValueType::SortedSet)) => {
+                self.sequence(kind == ValueType::List, sink)
             }
-            if all.len() == done && cursor == 0 {
-                return Ok(all);
+            (_, kind) => self.table(kind == ValueType::Set, sink),
+        }
+    }
+
+    fn sequence(&self, is_list: bool, sink: Sink) -> Result<()> {
+        let mut first = 0;
+        loop {
+            let last = |count| first + i64::from(count) - 1;
+            let some = if is_list {
+                let items = self.read(|count| ListOp::Range(first, last(count)))?.elements();
+                Vec::from_iter(items.into_iter().map(Element::Item))
+            } else {
+                let range = |count| RangeQuery { span: Span::Indexes(first, last(count)), ..RangeQuery::ALL };
+                let members = self.read(|count| SortedSetOp::Range(range(count)))?.scored_members();
+                Vec::from_iter(members.into_iter().map(|(score, member)| Element::Scored(member, score)))
+            };
+            if some.is_empty() {
+                return Ok(());
+            }
+            first += some.len() as i64;
+            some.into_iter().try_for_each(&mut *sink)?;
+        }
+    }
+
+    fn table(&self, is_set: bool, sink: Sink) -> Result<()> {
+        let mut next_cursor = Some(0);
+        while let Some(cursor) = next_cursor {
+            let scan = |count| match is_set {
+                true => Op::from(SetOp::Scan { cursor, count }),
+                false => HashOp::Scan { cursor, count }.into(),
+            };
+            let Output::Fields { next, fields } = self.read(scan)? else { bail!("it has no fields") };
+            for (name, value) in fields {
+                sink(if is_set { Element::Member(name) } else { Element::Field(name, value) })?;
+            }
+            next_cursor = (next != 0).then_some(next);
+        }
+        Ok(())
+    }
+
+    fn stream(&self, header: &Stream, sink: Sink) -> Result<()> {
+        let (info, mut last_id) = (self.read(|_| StreamOp::Info)?, StreamId::MIN);
+        loop {
+            let some = self.read(|count| StreamOp::after(last_id, count.into()))?;
+            let stream = StreamContents::from_outputs(&info, &some).context("it is no stream")?;
+            let Some(&(id, _)) = stream.entries.last() else {
+                sink(Element::Counters(stream.counters))?;
+                let names = header.group_names(self.key, self).context(NO_GROUPS)?;
+                return names.iter().try_for_each(|name| self.group(header, name, sink));
+            };
+            last_id = id;
+            stream.entries.into_iter().try_for_each(|(id, words)| sink(Element::Entry(id, words)))?;
+        }
+    }
+
+    fn group(&self, header: &Stream, group: &Blob, sink: Sink) -> Result<()> {
+        let (key, limit) = (self.key, ELEMENTS_AT_ONCE.into());
+        let mut sink = |part: GroupPart| sink(Element::Group(group.clone(), part.into()));
+        sink(GroupPart::Position(header.group_position(key, self, group).context(NO_GROUPS)?))?;
+        let mut after = None;
+        loop {
+            let mut consumers =
+                header.consumers(key, self, group, after.as_ref(), limit).context(NO_GROUPS)?;
+            let Some((last, _)) = consumers.last() else { return Ok(()) };
+            after = Some(last.clone());
+            consumers.sort();
+            for (name, seen_ms) in consumers {
+                sink(GroupPart::Consumer { name: name.clone(), seen_ms })?;
+                let mut next = Some(StreamId::MIN);
+                while let Some(first) = next {
+                    let some = header.pending(key, self, [group, &name], first, limit).context(NO_GROUPS)?;
+                    next = some.last().and_then(|last| last.id.next());
+                    some.into_iter().try_for_each(|entry| sink(GroupPart::Pending(name.clone(), entry)))?;
+                }
             }
         }
     }

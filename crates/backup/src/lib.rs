@@ -14,6 +14,7 @@
 mod archive;
 mod backup;
 mod base;
+mod big_map;
 mod export;
 mod nodes;
 mod openness;

@@ -18,6 +18,8 @@ use tokio::time::{Instant, sleep, timeout};
 /// How long a command goes on while nothing succeeds.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 
+const MAX_RENEWALS: u32 = 10;
+
 /// How long one node may be silent.
 const SILENCE: Duration = Duration::from_secs(20);
 
@@ -183,17 +185,37 @@ impl PieceStream {
 
 /// Since when something has kept failing.
 #[derive(Default)]
-pub(crate) struct Patience(Option<Instant>);
+pub(crate) struct Patience {
+    since: Option<Instant>,
+    renewals: u32,
+}
 
 impl Patience {
+    /// Notes that an attempt has worked for a while, so that its failure is a new one. A fault that comes at the same place in every
+    /// attempt must end the command too.
+    pub fn renew(&mut self) {
+        self.renewals += 1;
+        self.since.take_if(|_| self.renewals <= MAX_RENEWALS);
+    }
+
     /// Pauses before the next attempt, unless the error is final or has lasted too long.
     pub async fn bear(&mut self, error: anyhow::Error) -> Result<()> {
         if matches!(error.downcast_ref(), Some(Error::Refused { .. })) {
             return Err(error);
-        } else if self.0.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+        } else if self.since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
             return Err(error.context(format!("gave up after {} s", PATIENCE.as_secs())));
         }
         sleep(PAUSE).await;
         Ok(())
+    }
+}
+
+#[tokio::test]
+async fn faults_that_are_far_apart_do_not_pass_for_one_that_lasts() {
+    let mut patience = Patience::default();
+    for fault in 0..=MAX_RENEWALS {
+        patience.since = Some(Instant::now() - 2 * PATIENCE);
+        patience.renew();
+        assert_eq!(patience.bear(anyhow!("killed")).await.is_ok(), fault < MAX_RENEWALS);
     }
 }

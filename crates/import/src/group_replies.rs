@@ -7,6 +7,9 @@ use skein_rdb::GroupPart;
 
 use crate::replies::{field, integer, items, stream_id, string};
 
+/// So many groups or consumers are within the limits of a read, whatever their names are.
+pub(crate) const NAMES_PER_PAGE: i64 = 256;
+
 /// What `XINFO GROUPS` says of a group.
 pub(crate) struct GroupInfo {
     pub name: Blob,
@@ -21,6 +24,16 @@ pub(crate) fn ask_groups(key: &[u8]) -> Command {
 
 pub(crate) fn ask_consumers(key: &[u8], group: &[u8]) -> Command {
     Command::new("XINFO").arg("CONSUMERS").key(key).arg(group)
+}
+
+/// Only Skein has this and the next, for lists that are too large for one reply.
+pub(crate) fn ask_some_groups(key: &[u8], offset: i64, count: i64) -> Command {
+    ask_groups(key).arg("LIMIT").integer(offset).integer(count)
+}
+
+pub(crate) fn ask_some_consumers([key, group]: [&[u8]; 2], after: Option<&Blob>, count: i64) -> Command {
+    let command = ask_consumers(key, group).arg("COUNT").integer(count);
+    after.into_iter().fold(command, |command, name| command.arg("AFTER").arg(name))
 }
 
 pub(crate) fn ask_pending([key, group, consumer]: [&[u8]; 3], first: StreamId, count: i64) -> Command {

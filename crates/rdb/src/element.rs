@@ -174,9 +174,15 @@ pub struct StreamCheck {
     pending: BTreeSet<StreamId>,
     /// The last consumer, and its last id.
     owner: Option<(Blob, Option<StreamId>)>,
+    ignores_repeats: bool,
 }
 
 impl StreamCheck {
+    /// One that leaves it to its caller to find a consumer or a pending id that a group has twice, and so need not remember them.
+    pub fn ignoring_repeats() -> Self {
+        Self { ignores_repeats: true, ..Self::default() }
+    }
+
     /// Whether this may be the next element. Those of other types always may.
     pub fn admits(&mut self, element: &Element) -> bool {
         match element {
@@ -205,13 +211,13 @@ impl StreamCheck {
             }
             GroupPart::Consumer { name, seen_ms } => {
                 self.owner = Some((name.clone(), None));
-                self.consumers.insert(name.clone()) && fits(*seen_ms)
+                (self.ignores_repeats || self.consumers.insert(name.clone())) && fits(*seen_ms)
             }
             GroupPart::Pending(name, PendingEntry { id, delivered_ms, deliveries }) => {
                 let is_next =
                     |(owner, last): &mut (Blob, Option<_>)| owner == name && Some(*id) > last.replace(*id);
                 self.owner.as_mut().is_some_and(is_next)
-                    && self.pending.insert(*id)
+                    && (self.ignores_repeats || self.pending.insert(*id))
                     && fits(*delivered_ms.max(deliveries))
             }
         }

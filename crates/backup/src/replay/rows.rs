@@ -1,6 +1,5 @@
 //! One piece's rows, with the changes that it lacks.
 
-use std::collections::HashMap;
 use std::iter::Peekable;
 use std::sync::Arc;
 
@@ -12,6 +11,7 @@ use skein_data::{Cost, Key, Record, Row, Rows, Space, Timestamp, Version, Write}
 use super::Replay;
 use super::sorter::shift_deadline;
 use crate::archive::{Piece, RunId};
+use crate::big_map::BigMap;
 
 /// About how much is returned at a time.
 const BATCH_BYTES: u64 = 256 << 10;
@@ -37,28 +37,53 @@ pub(crate) struct PieceRows {
 #[derive(Default)]
 struct Changes {
     is_flushed: bool,
-    keys: HashMap<Key, Row>,
-    /// Tokens and pages.
-    others: HashMap<Key, Row>,
+    keys: BigMap<Row>,
+    tokens: BigMap<Row>,
+    pages: BigMap<Row>,
 }
 
 impl Changes {
-    fn of(&mut self, key: &Key) -> &mut HashMap<Key, Row> {
-        if key.space == Space::Data { &mut self.keys } else { &mut self.others }
+    fn of(&mut self, key: &Key) -> &mut BigMap<Row> {
+        match key.space {
+            Space::Data => &mut self.keys,
+            space if space.is_flushed() => &mut self.pages,
+            _ => &mut self.tokens,
+        }
     }
 
-    fn add(&mut self, key: Key, row: Row) {
+    fn add(&mut self, key: Key, row: Row) -> Result<()> {
         if key.space == Space::All {
-            self.is_flushed = true;
-            self.keys.clear();
-            return self.others.retain(|key, _| !key.space.is_flushed());
+            *self = Self { is_flushed: true, tokens: std::mem::take(&mut self.tokens), ..Self::default() };
+            return Ok(());
         }
-        let sum = match (self.of(&key).get(&key), row) {
+        let sum = match (self.of(&key).remove(&key)?, row) {
             (Some(Row::Add(earlier)), Row::Add(by)) => Row::Add(earlier.wrapping_add(by)),
             (Some(Row::Write(old)), row) => Row::Write(row.after(old.as_ref(), VERSION.latest)),
             (_, row) => row,
         };
-        self.of(&key).insert(key, sum);
+        self.of(&key).insert(key, sum)
+    }
+
+    /// What becomes of a row of the base. That uses its change up.
+    fn apply(&mut self, key: &Key, record: Option<Record>) -> Result<Option<Record>> {
+        if key.space == Space::Deletion || (self.is_flushed && key.space.is_flushed()) {
+            return Ok(None);
+        }
+        Ok(match self.of(key).remove(key)? {
+            Some(row) => row.after(record.as_ref(), VERSION.latest),
+            None => record,
+        })
+    }
+
+    /// The change of a row that the base cannot have any more, given the space of its `next` row in the slot.
+    fn pop_before(&mut self, next: Option<Space>) -> Result<Option<(Key, Row)>> {
+        let passed = match next {
+            Some(Space::Data) => 0,
+            Some(_) => 1,
+            None => 3,
+        };
+        let mut maps = [&mut self.keys, &mut self.tokens, &mut self.pages].into_iter().take(passed);
+        maps.find_map(|map| map.pop().transpose()).transpose()
     }
 }
 
@@ -76,13 +101,6 @@ impl Batch {
         }
         self.bytes += Cost::of(&key, Some(&record)).total_bytes();
         self.rows.push((slot, key, record));
-    }
-
-    /// Takes the changes of rows that the base does not have.
-    fn push_new(&mut self, slot: u16, changes: &mut HashMap<Key, Row>) {
-        for (key, row) in std::mem::take(changes) {
-            self.push(slot, key, row.after(None, VERSION.latest));
-        }
     }
 }
 
@@ -107,12 +125,16 @@ impl PieceRows {
                 self.base = rows.into_iter().peekable();
             }
             let slot = self.next_slot.wrapping_sub(1);
-            if let Some((key, record)) = self.base.next_if(|(key, _)| key.moves_with() == Some(slot)) {
-                self.merge(slot, key, record, &mut batch);
+            let next =
+                self.base.peek().filter(|(key, _)| key.moves_with() == Some(slot)).map(|(key, _)| key.space);
+            if let Some((key, row)) = self.changes.pop_before(next)? {
+                batch.push(slot, key, row.after(None, VERSION.latest));
+                continue;
+            } else if let Some((key, record)) = self.base.next_if(|_| next.is_some()) {
+                let record = self.changes.apply(&key, record)?;
+                batch.push(slot, key, record);
                 continue;
             }
-            batch.push_new(slot, &mut self.changes.keys);
-            batch.push_new(slot, &mut self.changes.others);
             if self.next_slot > self.piece.last {
                 ensure!(self.base.peek().is_none(), "the backup has rows out of order, up to slot {slot}");
                 break;
@@ -125,18 +147,5 @@ impl PieceRows {
             shift_deadline(key, record, self.replay.sorter.to_unix_ms(*slot));
         }
         Ok(Some(batch.rows).filter(|rows| !rows.is_empty()))
-    }
-
-    fn merge(&mut self, slot: u16, key: Key, mut record: Option<Record>, batch: &mut Batch) {
-        if key.space != Space::Data && !self.changes.keys.is_empty() {
-            batch.push_new(slot, &mut self.changes.keys);
-        }
-        if key.space == Space::Deletion || (self.changes.is_flushed && key.space.is_flushed()) {
-            return;
-        }
-        if let Some(row) = self.changes.of(&key).remove(&key) {
-            record = row.after(record.as_ref(), VERSION.latest);
-        }
-        batch.push(slot, key, record);
     }
 }

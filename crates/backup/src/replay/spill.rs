@@ -1,10 +1,12 @@
-//! Each slot's changes, in one temporary file, so that only one slot's need fit in memory.
+//! Each slot's changes, in one temporary file.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result};
 use skein_data::{Key, Row, SLOTS};
+
+use crate::big_map::trouble;
 
 /// A slot's changes go to the file in extents of this size.
 const EXTENT_BYTES: usize = 8 << 10;
@@ -20,13 +22,6 @@ struct Slot {
     /// Offsets and lengths.
     extents: Vec<(u64, usize)>,
     tail: Vec<u8>,
-}
-
-fn trouble() -> String {
-    format!(
-        "cannot keep a temporary file in {}; TMPDIR can name another folder",
-        std::env::temp_dir().display()
-    )
 }
 
 impl Spill {
@@ -47,12 +42,12 @@ impl Spill {
     }
 
     /// Passes on a slot's changes, in the order in which they were pushed.
-    pub fn read(&self, slot: u16, mut take: impl FnMut(Key, Row)) -> Result<()> {
+    pub fn read(&self, slot: u16, mut take: impl FnMut(Key, Row) -> Result<()>) -> Result<()> {
         let mut decode = |mut rest: &[u8]| {
             while !rest.is_empty() {
                 let (key, row);
                 ((key, row), rest) = postcard::take_from_bytes(rest)?;
-                take(key, row);
+                take(key, row)?;
             }
             anyhow::Ok(())
         };

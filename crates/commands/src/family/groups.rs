@@ -32,7 +32,7 @@ const XGROUP: Subcommands = Subcommands {
 };
 
 /// The name of a group or a consumer.
-fn label(word: &[u8]) -> Result<Blob, Error> {
+pub(super) fn label(word: &[u8]) -> Result<Blob, Error> {
     if word.len() > MAX_KEY_BYTES { Err(Error::GroupNameTooLarge) } else { Ok(value(word)) }
 }
 

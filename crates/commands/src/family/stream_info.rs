@@ -23,6 +23,10 @@ const XINFO: Subcommands = Subcommands {
     ],
 };
 
+fn count(word: &[u8]) -> Result<u64, Error> {
+    integer(word)?.try_into().or(Err(Error::Syntax))
+}
+
 pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
     let at_end = |reverse, limit| Some(StreamOp::at_end(reverse, limit));
     let is_short = plan.level < Level::GROUPS;
@@ -52,6 +56,21 @@ pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
             [groups(GroupsQuery::Figures, GroupsQuery::CountedFigures), None],
             StreamShape::Groups { is_short },
         ),
+        (b"groups", [_, option, offset, limit]) if is(option, "LIMIT") => {
+            Error::unless_active(Level::THIRD, plan.level)?;
+            let query = GroupsQuery::SomeFigures { offset: count(offset)?, limit: count(limit)? };
+            ([Some(StreamOp::Groups(query)), None], StreamShape::Groups { is_short })
+        }
+        (b"consumers", [_, _, option, limit, rest @ ..]) if is(option, "COUNT") => {
+            Error::unless_active(Level::THIRD, plan.level)?;
+            let after = match rest {
+                [] => None,
+                [option, name] if is(option, "AFTER") => Some(groups::label(name)?),
+                _ => return Err(Error::Syntax),
+            };
+            let action = GroupAction::SomeConsumers { after, limit: count(limit)? };
+            return groups::on_group(plan, &args[1..], action, Form::Consumers);
+        }
         (b"consumers", names @ [_, _]) => {
             match is_short && plan.doubts_level {
                 true => plan.is_incomplete = true,

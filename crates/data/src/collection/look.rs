@@ -3,7 +3,9 @@
 use super::open::{OpenCollection, Result};
 use super::stream::OpenStream;
 use crate::executor::Executor;
-use crate::{Budget, GroupContents, Key, Record, ShardTime, Stream, Timestamp, View};
+use crate::{
+    Blob, Budget, GroupPosition, Key, PendingEntry, Record, ShardTime, Stream, StreamId, Timestamp, View,
+};
 
 /// Nothing is locked, and the key may be on its way to another shard. So a missing page is no sign of damage.
 struct Unlocked<'a, V>(&'a V);
@@ -22,9 +24,38 @@ impl Stream {
         self.look(key, view, |stream| stream.undelivered(group, limit))?
     }
 
-    /// All groups of the stream at `key`. `None` if a page is missing.
-    pub fn groups(&self, key: &Key, view: &impl View) -> Option<Vec<GroupContents>> {
-        self.look(key, view, |stream| stream.group_contents())
+    /// The names of its groups. This and the next ones give `None` if a page is missing.
+    pub fn group_names(&self, key: &Key, view: &impl View) -> Option<Vec<Blob>> {
+        self.look(key, view, |stream| stream.tree.group_names())
+    }
+
+    /// How far a group has read.
+    pub fn group_position(&self, key: &Key, view: &impl View, group: &Blob) -> Option<GroupPosition> {
+        self.look(key, view, |stream| stream.group_position(group))
+    }
+
+    /// Up to `limit` consumers that were created `after` one, each with the Unix time at which it was last seen.
+    pub fn consumers(
+        &self,
+        key: &Key,
+        view: &impl View,
+        group: &Blob,
+        after: Option<&Blob>,
+        limit: u64,
+    ) -> Option<Vec<(Blob, u64)>> {
+        self.look(key, view, |stream| stream.some_consumers(group, after, limit))
+    }
+
+    /// Up to `limit` pending entries of a consumer, from the id `first` on. `names` are its group's and its own.
+    pub fn pending(
+        &self,
+        key: &Key,
+        view: &impl View,
+        names: [&Blob; 2],
+        first: StreamId,
+        limit: u64,
+    ) -> Option<Vec<PendingEntry>> {
+        self.look(key, view, |stream| stream.some_pending(names, first, limit))
     }
 
     fn look<V: View, T>(

@@ -15,6 +15,7 @@
 //! - A score is a number, `"inf"` or `"-inf"`.
 //! - `expires_at_ms` is a Unix time, and is left out if the key has no lifetime.
 //! - An [`Export`] of several keys has `"export":"first"` in one line, and `"export":"last"` in another. Either alone is an error.
+//!   One of no keys is a space.
 //!
 //! [`read`] also takes what people tend to write: an object for a hash or a sorted set, an integer for a string, a number in
 //! quotes, a stream without its counters, any white space and order of fields, and one array around all keys.

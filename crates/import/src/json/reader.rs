@@ -11,13 +11,13 @@ use serde_json::value::RawValue;
 use skein_data::{StreamCounters, ValueType};
 use skein_rdb::{Element, KeySink};
 
-use super::groups::Group;
+use super::groups::List;
 use super::words::{Id, Number, Word, type_named};
 use super::writer::Bound;
 
 /// The most input without an element. The parser holds a whole string in memory, and a value that precedes its key or its type.
 const MAX_HELD_BYTES: usize = 64 << 20;
-/// It also holds all consumer groups of a stream. These are about 30 million pending entries.
+/// It also holds a list of consumers or pending entries that precedes the other fields of its object, as in no export.
 const MAX_GROUPS_BYTES: usize = 1 << 30;
 
 /// Gives `sink` the keys in some JSON lines, as keys of `database`. An error says at which line and column it is.
@@ -48,7 +48,7 @@ impl<R: Read> Read for Metered<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.room_bytes.get() == 0 {
             return Err(io::Error::other(
-                r#"over 64 MiB in one string, or in a "value" before its "key" and "type"; or 1 GiB of "groups""#,
+                r#"over 64 MiB in one string, or in a "value" before its "key" and "type"; or 1 GiB in a group whose fields are not in the order of an export"#,
             ));
         }
         self.text.read(buffer).inspect(|count| self.room_bytes.update(|bytes| bytes.saturating_sub(*count)))
@@ -201,7 +201,6 @@ impl<'de, S: KeySink> Visitor<'de> for Stream<'_, '_, S> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
         let (mut implied, mut last_id, mut entries_added) = (StreamCounters::default(), None, None);
-        let mut groups: Vec<Group> = Vec::new();
         while let Some(field) = fields.next_key()? {
             match field {
                 StreamField::Entries => {
@@ -211,15 +210,15 @@ impl<'de, S: KeySink> Visitor<'de> for Stream<'_, '_, S> {
                 StreamField::MaxDeletedId => implied.max_deleted_id = fields.next_value::<Id>()?.0,
                 StreamField::EntriesAdded => entries_added = fields.next_value()?,
                 StreamField::Groups => {
-                    self.keys.room_bytes.set(MAX_GROUPS_BYTES);
-                    groups.extend(fields.next_value::<Vec<Group>>()?);
+                    let Keys { room_bytes, sink, .. } = self.keys;
+                    room_bytes.set(MAX_GROUPS_BYTES);
+                    fields.next_value_seed(List::of_groups(&mut |element| {
+                        room_bytes.set(MAX_GROUPS_BYTES);
+                        sink.element(element)
+                    }))?;
                 }
             }
         }
-        groups
-            .into_iter()
-            .flat_map(|group| Element::of_group(group.into()))
-            .try_for_each(|it| self.keys.add(it))?;
         let (last_id, entries_added) =
             (last_id.unwrap_or(implied.last_id), entries_added.unwrap_or(implied.entries_added));
         self.keys.add(Element::of_counters(StreamCounters { last_id, entries_added, ..implied }))

@@ -148,3 +148,16 @@ fn endless_input_does_not_fill_memory_or_the_stack() {
     assert!(echo(br#"{"key":""#.chain(io::repeat(b'k'))).unwrap_err().contains("64 MiB"));
     assert!(echo(io::repeat(b'[')).unwrap_err().contains("recursion"));
 }
+
+const GROUPS: &str = r#"{"key":"s","type":"stream","value":{"entries":[],"groups":[{"name":"a","last_id":"0-0","entries_read":null,"consumers":[]},{"name":"b","last_id":"2-0","entries_read":2,"consumers":[{"name":"idle","seen_at_ms":5,"pending":[]},{"name":"busy","seen_at_ms":6,"pending":[["1-0",7,1],["2-0",8,1]]}]}],"last_id":"2-0","max_deleted_id":"0-0","entries_added":2}}
+"#;
+
+#[test]
+fn groups_are_passed_on_as_they_come_and_may_have_their_fields_in_any_order() {
+    let mut sorted: serde_json::Value = serde_json::from_str(GROUPS).unwrap();
+    sorted.sort_all_objects();
+    [GROUPS, &sorted.to_string()].iter().for_each(|form| assert_eq!(echo(form.as_bytes()).unwrap(), GROUPS));
+    let mut sink = Echo::default();
+    read(&GROUPS.as_bytes()[..GROUPS.find(r#"["2-0""#).unwrap()], 0, &mut sink).unwrap_err();
+    assert_eq!(sink.elements.len(), 5);
+}

@@ -23,11 +23,6 @@ pub(super) fn read(path: &Path, intake: &mut Intake) -> Result<()> {
     let mut read = || {
         let file = File::open(path)?;
         let size = Some(file.metadata()?).filter(|about| about.is_file()).map(|about| about.len());
-        // No lines of JSON are an empty database.
-        ensure!(
-            size != Some(0) || path.extension().is_none_or(|extension| extension != "rdb"),
-            "it is empty"
-        );
         intake.begin(Stage::ReadingFile, size);
         read_any(file, intake)
     };
@@ -37,9 +32,7 @@ pub(super) fn read(path: &Path, intake: &mut Intake) -> Result<()> {
 fn read_any(input: impl Read, intake: &mut Intake) -> Result<()> {
     let (mut input, mut start) = (Counted { input, progress: intake.progress }, Vec::new());
     input.by_ref().take(skein_rdb::MAGIC_BYTES as u64).read_to_end(&mut start)?;
-    if start.is_empty() {
-        intake.progress.note("The input is empty. If an export has written it, check that it succeeded.");
-    }
+    ensure!(!start.is_empty(), "it is empty, as after an export that has failed");
     let mut input = BufReader::with_capacity(256 << 10, start.chain(input));
     if skein_rdb::has_magic(&start) {
         skein_rdb::read_file(&mut input, intake)?;

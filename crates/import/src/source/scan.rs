@@ -13,7 +13,10 @@ use skein_rdb::{Element, GroupPart, KeySink, Unsupported, ValueSink};
 use super::connection::{Connector, info_field};
 use super::requests::Requests;
 use super::url::Address;
-use crate::group_replies::{self, GroupInfo, ask_consumers, ask_groups, ask_pending, pending_entry};
+use crate::group_replies::{
+    self, GroupInfo, NAMES_PER_PAGE, ask_consumers, ask_groups, ask_pending, ask_some_consumers,
+    ask_some_groups, pending_entry,
+};
 use crate::json::type_named;
 use crate::replies::{
     integer, items, pair, parse_score, stream_entry, stream_info, string, strings, unexpected,
@@ -25,6 +28,7 @@ const KEYS_PER_PAGE: i64 = 1_000;
 const ELEMENTS_PER_PAGE: i64 = 2_048;
 /// How often a key is read that changes so as to spoil the reading.
 const MAX_READINGS: usize = 3;
+const NO_PAGES: &str = "its groups or consumers are too many to be listed below level 3; import the output of `skein export` instead";
 const ONLY_A_SHARE: &str =
     "it shows only one shard's keys, as a port for cluster-mode clients does; give its client port";
 
@@ -196,23 +200,24 @@ impl Scan<'_, '_> {
         let (counters, has_groups) =
             stream_info(self.server.call(Command::new("XINFO").arg("STREAM").arg(key))?)?;
         if has_groups {
-            self.groups(key).map_err(|error| match error.to_string().contains(" is too ") {
-                true => error.context("its groups or consumers are too many to be listed; import the output of `skein export` instead"),
-                false => error,
-            })?;
+            self.groups(key)?;
         }
         Ok(self.intake.element(Element::of_counters(counters))?)
     }
 
     fn groups(&mut self, key: &[u8]) -> Result<()> {
         let clock = self.intake.clock;
+        let page = |known: &[GroupInfo]| ask_some_groups(key, known.len() as i64, NAMES_PER_PAGE);
         for GroupInfo { name: group, position, .. } in
-            group_replies::groups(self.server.call(ask_groups(key))?)?
+            self.listing(ask_groups(key), page, group_replies::groups)?
         {
             let element = |part: GroupPart| Element::Group(group.clone(), part.into());
             self.intake.element(element(GroupPart::Position(position)))?;
-            let consumers = self.server.call(ask_consumers(key, &group))?;
-            for (name, seen_ms) in group_replies::consumers(consumers, clock.now_ms())? {
+            let page = |known: &[(Blob, u64)]| {
+                ask_some_consumers([key, &group], known.last().map(|(name, _)| name), NAMES_PER_PAGE)
+            };
+            let read = |reply| group_replies::consumers(reply, clock.now_ms());
+            for (name, seen_ms) in self.listing(ask_consumers(key, &group), page, read)? {
                 self.intake.element(element(GroupPart::Consumer { name: name.clone(), seen_ms }))?;
                 let take = |_, item| {
                     pending_entry(item, clock.now_ms()).map(|(id, part)| (element(part), id.next()))
@@ -227,6 +232,31 @@ impl Scan<'_, '_> {
         Ok(())
     }
 
+    /// Lists groups or consumers with one command, or else by a `page` after those that are known.
+    fn listing<T>(
+        &mut self,
+        whole: Command,
+        page: impl Fn(&[T]) -> Command,
+        read: impl Fn(Reply) -> Result<Vec<T>>,
+    ) -> Result<Vec<T>> {
+        let reply = self.server.call(whole)?;
+        if !is_over_a_limit(&reply) {
+            return read(reply);
+        }
+        let mut all = Vec::new();
+        loop {
+            let some = read(self.server.call(page(&all))?).map_err(|error| match is_change(&error) {
+                true => error,
+                false => error.context(NO_PAGES),
+            })?;
+            let is_last = (some.len() as i64) < NAMES_PER_PAGE;
+            all.extend(some);
+            if is_last {
+                return Ok(all);
+            }
+        }
+    }
+
     /// Reads the pages of a list or a stream. `take` reads the item at a place, and tells the place after it.
     fn sequence<Place: Copy>(
         &mut self,
@@ -237,8 +267,7 @@ impl Scan<'_, '_> {
         let mut count = ELEMENTS_PER_PAGE;
         loop {
             let items = match self.server.call(page(start, count))? {
-                // Skein limits the size and the cost of a read.
-                Reply::Error(text) if text.contains(" is too ") && count > 1 => {
+                reply if is_over_a_limit(&reply) && count > 1 => {
                     count /= 2;
                     continue;
                 }
@@ -291,6 +320,11 @@ impl Scan<'_, '_> {
         let command = Command::new(command).arg(key).arg(option).integer(names.len() as i64);
         Some(names.fold(command, Command::arg))
     }
+}
+
+/// Skein limits the size and the cost of a read.
+fn is_over_a_limit(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(text) if text.contains(" is too "))
 }
 
 /// Whether the key has gone or got another type, or a table that was resized has given a member twice.

@@ -160,6 +160,16 @@ impl<'a> Intake<'a> {
         }
         if let Some(name) = element.unique_name() {
             self.members.add(name, [])?;
+        } else if let Element::Group(_, part) = &element {
+            let mut name = groups.count.to_le_bytes().to_vec();
+            match &**part {
+                GroupPart::Position(_) => {}
+                GroupPart::Consumer { name: consumer, .. } => {
+                    skein_data::encode(&(false, consumer), &mut name)
+                }
+                GroupPart::Pending(_, entry) => skein_data::encode(&(true, entry.id), &mut name),
+            }
+            self.members.add(&name, [])?;
         }
         let details = match element {
             Element::Item(_) => [entry.count, 0],
@@ -245,6 +255,7 @@ impl KeySink for Intake<'_> {
             entry: Entry { name: name.into(), ..Entry::default() },
             other_database: (database != self.database()).then_some(database),
             unsupported: (name.len() > MAX_KEY_BYTES).then_some(Unsupported::KeyTooLarge),
+            stream: StreamCheck::ignoring_repeats(),
             ..OpenKey::default()
         };
         Ok(())
@@ -271,8 +282,9 @@ impl KeySink for Intake<'_> {
                 has_groups => summary.has_groups |= has_groups,
             }
             if !self.add_key().map_err(|error| in_temp_dir(self.options, error))? {
-                let text =
-                    format!("the key {} has the same member or field twice", quoted(&self.key.entry.name));
+                let what =
+                    if self.key.has_consumer_groups { "consumer or pending id" } else { "member or field" };
+                let text = format!("the key {} has the same {what} twice", quoted(&self.key.entry.name));
                 return Err(io::Error::new(BROKEN_VALUE, text));
             }
         }

@@ -178,6 +178,6 @@ pub(super) fn shows_other_value(error: &Error) -> bool {
     is_over_a_limit(error) || matches!(error, Error::Rejected(text) if text.starts_with("WRONGTYPE"))
 }
 
-fn is_over_a_limit(error: &Error) -> bool {
+pub(super) fn is_over_a_limit(error: &Error) -> bool {
     matches!(error, Error::Rejected(text) if text.contains(" is too "))
 }

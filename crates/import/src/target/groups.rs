@@ -9,8 +9,11 @@ use skein_data::Blob;
 use skein_rdb::{Element, GroupPart};
 
 use super::cluster::Cluster;
+use super::compare::is_over_a_limit;
 use super::writes::pending;
-use crate::group_replies::{GroupInfo, ask_groups, ask_pending, groups, pending_entry};
+use crate::group_replies::{
+    GroupInfo, NAMES_PER_PAGE, ask_groups, ask_pending, ask_some_groups, groups, pending_entry,
+};
 use crate::replies::items;
 
 /// Counts which of some consumers exist. No command looks up one, and the list of all can be too large for a reply. So this tries to create
@@ -23,6 +26,16 @@ static COUNT_CONSUMERS: LazyLock<Script> = LazyLock::new(|| {
     )
 });
 
+async fn in_pages(cluster: &Cluster, key: &[u8]) -> Result<Vec<GroupInfo>> {
+    let mut all = Vec::new();
+    loop {
+        match groups(cluster.read(ask_some_groups(key, all.len() as i64, NAMES_PER_PAGE)).await?)? {
+            some if some.is_empty() => return Ok(all),
+            some => all.extend(some),
+        }
+    }
+}
+
 /// The groups of a stream in the cluster.
 pub(super) struct FoundGroups<'a> {
     cluster: &'a Cluster,
@@ -32,7 +45,13 @@ pub(super) struct FoundGroups<'a> {
 
 impl<'a> FoundGroups<'a> {
     pub async fn read(cluster: &'a Cluster, key: &'a [u8]) -> Result<Self> {
-        let all = groups(cluster.read(ask_groups(key)).await?)?;
+        let all = match cluster.read(ask_groups(key)).await {
+            // Below level 3 there are no pages.
+            Err(error) if error.downcast_ref().is_some_and(is_over_a_limit) => {
+                in_pages(cluster, key).await.or(Err(error))?
+            }
+            reply => groups(reply?)?,
+        };
         Ok(Self { cluster, key, by_name: all.into_iter().map(|group| (group.name.clone(), group)).collect() })
     }
 

@@ -199,23 +199,22 @@ fn an_export_that_lacks_its_last_line_writes_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "an export that is cut to nothing is imported")]
 fn an_export_that_is_cut_to_nothing_is_an_error() {
     let store = Store::start();
+    assert!(succeeds(&mut import(&store.cluster, store.export())).contains("Imported 0 keys"));
     store.run("SET a 1", &[]);
     let file = store.export();
     fs::write(&file, "").unwrap();
-    let output = import(&store.cluster, &file).output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("The input is empty"), "{output:?}");
-    assert!(!output.status.success(), "an export that is cut to nothing is imported");
+    fails_saying(&mut import(&store.cluster, &file), "it is empty");
 }
 
 #[test]
-#[should_panic(expected = "too many to be listed")]
 fn a_scan_copies_more_consumers_than_a_reply_can_list() {
     let (source, copy) = (Store::start(), Store::start());
     source.run("XGROUP CREATE jobs g $ MKSTREAM", &[]);
     let create = |n| command(&format!("XGROUP CREATECONSUMER jobs g {n:0MAX_KEY_BYTES$}"), &[]);
-    source.run_all(100, (0..2_100).map(create));
-    succeeds(&mut import(&copy.cluster, format!("redis://{}", source.cluster.node("s0a").client)));
+    source.run_all(100, (0..2_100).rev().map(create));
+    let mut scan = import(&copy.cluster, format!("redis://{}", source.cluster.node("s0a").client));
+    succeeds(&mut scan);
+    assert!(succeeds(&mut import(&copy.cluster, source.export())).contains("had 1 key"));
 }

@@ -105,6 +105,13 @@ pub enum GroupAction {
     },
     /// Outputs 1 if any entry is new to the group, else 0. It needs [`Level::THIRD`](crate::Level::THIRD).
     Peek,
+    /// Some [`Consumers`](Self::Consumers), in the order of their creation. It needs [`Level::THIRD`](crate::Level::THIRD).
+    SomeConsumers {
+        /// They follow this one, or begin with the first if the group lacks it.
+        after: Option<Blob>,
+        /// The most consumers.
+        limit: u64,
+    },
 }
 
 /// Where a group is to go on reading.
@@ -155,6 +162,13 @@ pub enum GroupsQuery {
     CountedFigures,
     /// The same for [`Details`](Self::Details).
     CountedDetails(u64),
+    /// The [`CountedFigures`](Self::CountedFigures) of some groups.
+    SomeFigures {
+        /// How many come before them.
+        offset: u64,
+        /// The most groups.
+        limit: u64,
+    },
 }
 
 /// Everything in a group.
@@ -181,8 +195,8 @@ pub struct ConsumerContents {
 
 impl GroupOp {
     pub(super) fn writes(&self) -> bool {
-        use GroupAction::{Check, Consumers, Peek, Pending, Summary};
-        !matches!(self.action, Check | Summary | Pending { .. } | Consumers | Peek)
+        use GroupAction::{Check, Consumers, Peek, Pending, SomeConsumers, Summary};
+        !matches!(self.action, Check | Summary | Pending { .. } | Consumers | Peek | SomeConsumers { .. })
     }
 
     pub(super) fn payload_bytes(&self) -> usize {
@@ -192,7 +206,7 @@ impl GroupOp {
             AddConsumer(consumer) | RemoveConsumer(consumer) => (Some(consumer), 0),
             ReadNew { consumer, .. } | ReadAgain { consumer, .. } => (Some(consumer), 0),
             Acknowledge(ids) => (None, ids.len()),
-            Pending { consumer, .. } => (consumer.as_ref(), 0),
+            Pending { consumer, .. } | SomeConsumers { after: consumer, .. } => (consumer.as_ref(), 0),
             Claim { by, ids, .. } => (Some(&by.consumer), ids.len()),
             ClaimFrom { by, .. } => (Some(&by.consumer), 0),
             Restore { consumer, pending, .. } => (Some(consumer), pending.len()),

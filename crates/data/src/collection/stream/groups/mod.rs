@@ -19,8 +19,11 @@ use crate::collection::open::{ArrayBuilder, Result};
 use crate::limits::ELEMENT_OVERHEAD_BYTES;
 use crate::{
     Blob, ConsumerContents, GroupAction, GroupContents, GroupOp, GroupPosition, GroupStart, GroupsQuery,
-    Output, StepError, StreamId, View, encode,
+    Output, PendingEntry, StepError, StreamId, View, encode,
 };
+
+/// The offset and the limit that leave out no group.
+const ALL: (u64, u64) = (0, u64::MAX);
 
 impl<V: View> OpenStream<'_, '_, '_, V> {
     /// `exists` says whether the key does.
@@ -39,6 +42,7 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
                 | AddConsumer(_)
                 | RemoveConsumer(_)
                 | Consumers
+                | SomeConsumers { .. }
         );
         let mut group = match (&op.action, OpenGroup::find(self.tree, &op.group)?) {
             _ if needs_key && !exists => return Err(StepError::NoSuchKey),
@@ -101,8 +105,13 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
                 })?;
                 group.with_owners(self.tree, rows, idle_ms)
             }
-            Consumers => {
-                let consumers = group.consumers(self.tree)?;
+            Consumers | SomeConsumers { .. } => {
+                let consumers = match action {
+                    SomeConsumers { after, limit } => {
+                        group.consumers_after(self.tree, after.as_ref(), *limit)?
+                    }
+                    _ => Vec::from_iter(group.consumers(self.tree)?),
+                };
                 table(self.tree, consumers, |_, (name, it)| {
                     Ok(vec![
                         Output::String(name),
@@ -125,8 +134,14 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
         }
     }
 
-    fn each_group(&mut self, mut visit: impl FnMut(&mut Self, &Blob, OpenGroup) -> Result<()>) -> Result<()> {
-        self.tree.group_names()?.iter().try_for_each(|name| match OpenGroup::find(self.tree, name)? {
+    fn each_group(
+        &mut self,
+        (offset, limit): (u64, u64),
+        mut visit: impl FnMut(&mut Self, &Blob, OpenGroup) -> Result<()>,
+    ) -> Result<()> {
+        let names = self.tree.group_names()?;
+        let mut names = names.iter().skip(offset as usize).take(limit as usize);
+        names.try_for_each(|name| match OpenGroup::find(self.tree, name)? {
             Some(group) => visit(self, name, group),
             None => Err(self.tree.inconsistent("a group is missing")),
         })
@@ -139,9 +154,10 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
             return Ok(Output::String(bytes.into()));
         }
         let mut array = ArrayBuilder::for_len(0)?;
-        let counts = matches!(query, GroupsQuery::CountedFigures | GroupsQuery::CountedDetails(_));
+        let counts = !matches!(query, GroupsQuery::Figures | GroupsQuery::Details(_));
         let mut counter = counts.then(LagCounter::new);
-        self.each_group(|stream, name, group| {
+        let page = if let GroupsQuery::SomeFigures { offset, limit } = query { (offset, limit) } else { ALL };
+        self.each_group(page, |stream, name, group| {
             let (name, progress) =
                 (vec![Output::String(name.clone())], group.progress(stream, counter.as_mut())?);
             let parts = match query {
@@ -157,7 +173,7 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
 
     pub(in crate::collection) fn group_contents(&mut self) -> Result<Vec<GroupContents>> {
         let mut all = Vec::new();
-        self.each_group(|Self { tree, .. }, name, group| {
+        self.each_group(ALL, |Self { tree, .. }, name, group| {
             let mut consumers = Vec::new();
             for (name, consumer) in group.consumers(tree)? {
                 tree.executor.charge(ELEMENT_OVERHEAD_BYTES as u64 * consumer.pending)?;
@@ -174,7 +190,7 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
     /// About what it costs to read all groups and to store them again.
     pub(super) fn groups_copy_bytes(&mut self) -> Result<u64> {
         let mut bytes = 16 * self.tree.header.table.bytes;
-        self.each_group(|_, _, group| {
+        self.each_group(ALL, |_, _, group| {
             bytes =
                 bytes.saturating_add(group.state.pending.saturating_mul(3 * ELEMENT_OVERHEAD_BYTES as u64));
             Ok(())
@@ -194,6 +210,39 @@ impl<V: View> OpenStream<'_, '_, '_, V> {
             group.save(self.tree)?;
         }
         Ok(())
+    }
+
+    fn existing<'g>(&mut self, group: &'g [u8]) -> Result<OpenGroup<'g>> {
+        OpenGroup::find(self.tree, group)?.ok_or(StepError::NoSuchGroup)
+    }
+
+    pub(in crate::collection) fn group_position(&mut self, group: &[u8]) -> Result<GroupPosition> {
+        Ok(self.existing(group)?.state.position)
+    }
+
+    pub(in crate::collection) fn some_consumers(
+        &mut self,
+        group: &[u8],
+        after: Option<&Blob>,
+        limit: u64,
+    ) -> Result<Vec<(Blob, u64)>> {
+        let some = self.existing(group)?.consumers_after(self.tree, after, limit)?;
+        Ok(some.into_iter().map(|(name, consumer)| (name, consumer.seen_ms)).collect())
+    }
+
+    pub(in crate::collection) fn some_pending(
+        &mut self,
+        [group, consumer]: [&Blob; 2],
+        first: StreamId,
+        limit: u64,
+    ) -> Result<Vec<PendingEntry>> {
+        let rows = self.existing(group)?.pending(
+            self.tree,
+            Some(consumer),
+            (first, StreamId::MAX, limit),
+            |_| true,
+        )?;
+        Ok(rows.into_iter().map(|row| row.entry).collect())
     }
 
     /// How many entries are new to a group, up to `limit`. `None` if there is no such group.

@@ -56,7 +56,7 @@ impl<V: View> OpenCollection<'_, '_, V> {
     }
 
     /// It costs nothing if the stream has no groups.
-    pub(in crate::collection::stream) fn group_names(&mut self) -> Result<Vec<Blob>> {
+    pub(in crate::collection) fn group_names(&mut self) -> Result<Vec<Blob>> {
         let names: Vec<Blob> = self.load(GroupField::Names)?.unwrap_or_default();
         self.executor.charge((ELEMENT_OVERHEAD_BYTES * names.len()) as u64).map(|()| names)
     }
@@ -140,7 +140,18 @@ impl<'g> OpenGroup<'g> {
 
     /// All consumers, in the order of their names.
     pub fn consumers(&self, tree: &mut OpenCollection<impl View>) -> Result<BTreeMap<Blob, ConsumerState>> {
-        let roster = tree.list_rows(self.list(ROSTER), StreamId::MIN, u64::MAX)?;
+        self.consumers_after(tree, None, u64::MAX).map(BTreeMap::from_iter)
+    }
+
+    /// Up to `limit` consumers that were created `after` one, in that order. If that one has gone, they begin with the first.
+    pub fn consumers_after(
+        &self,
+        tree: &mut OpenCollection<impl View>,
+        after: Option<&Blob>,
+        limit: u64,
+    ) -> Result<Vec<(Blob, ConsumerState)>> {
+        let last = after.map(|name| self.consumer(tree, name)).transpose()?.flatten();
+        let roster = tree.list_rows(self.list(ROSTER), roster_id(last.map_or(0, |it| it.list + 1)), limit)?;
         roster.iter().map(|row| self.owner(tree, row.entry.id.sequence)).collect()
     }
 
