@@ -30,3 +30,7 @@ A healer that starts long before its cluster needs a supervisor that restarts it
 
 If a second disk is lost before the successor has copied, a shard of three waits. This was staged, and is left so. Two disks of three are gone, and the last cannot know that the two committed nothing without it: [no exception to that rule is safe](../counting-every-replica.md).
 `skein unsafe-recover` brings the shard back with all that the last disk has. `healing::a_second_disk_that_is_lost_before_the_successor_has_copied_needs_a_forced_recovery` shows both.
+
+## Review
+
+A model found that the check of spelling rejected `row1-12` beside `row11-2`, since it ran their digits together. It now compares the numbers, as `a_slip_is_told_from_a_neighbouring_zone` tests.

@@ -21,3 +21,7 @@ Before anything moves, each target's share is compared with the free space of ea
 ## Cost
 
 A plan counts rows uncompressed, up to the size of the source's store. So data that compresses well can be refused although it would fit. `skein move` has no such check.
+
+## Attempts that failed
+
+The first check passed over a disk without a free byte, as a node also reports 0 before it has measured. Its warnings now tell the two apart. A model reading the code found that, and `a_disk_without_a_free_byte_…` tests it.

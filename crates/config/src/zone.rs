@@ -46,9 +46,12 @@ impl fmt::Display for Zone {
 impl Zone {
     /// Whether it looks like a slip of the hand for `other`. Zones that really differ do so in a number, in their last letter, or by a word.
     fn is_slip_for(&self, other: &Self) -> bool {
-        let only = |is_kept: fn(char) -> bool| [self, other].map(|it| it.0.replace(|c| !is_kept(c), ""));
-        let ([own, others], [own_digits, other_digits]) =
-            (only(char::is_alphanumeric), only(char::is_numeric));
+        let [own, others] = [self, other].map(|it| it.0.replace(|c: char| !c.is_alphanumeric(), ""));
+        let [own_numbers, other_numbers] =
+            [self, other].map(|it| it.0.split(|c: char| !c.is_numeric()).filter(|digits| !digits.is_empty()));
+        if own_numbers.ne(other_numbers) {
+            return false;
+        }
         // The letter of `rack-a`, `b-side` or `east1a`.
         let labels = |zone: &Self| {
             let words =
@@ -56,8 +59,7 @@ impl Zone {
             String::from_iter(words)
         };
         let stem = |name: &str| name.char_indices().last().map(|(at, _)| name[..at].to_owned());
-        let is_sibling =
-            own_digits != other_digits || labels(self) != labels(other) || stem(&own) == stem(&others);
+        let is_sibling = labels(self) != labels(other) || stem(&own) == stem(&others);
         own == others || (!is_sibling && strsim::osa_distance(&own, &others) == 1)
     }
 }
@@ -107,6 +109,8 @@ fn a_slip_is_told_from_a_neighbouring_zone() {
         "east/west",
         "east2/east",
         "rack12/rack21",
+        "row1-12/row11-2",
+        "dc1-1/dc11",
         "racka/rackb",
         "a-side/b-side",
         "us-east-1a/us-east-1d",

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use skein_cluster::balance::Transfer;
-use skein_cluster::{ClusterStatus, Error, MoveOrder, MoveReport, RemoteCluster, ShardStatus};
+use skein_cluster::{ClusterStatus, Error, MoveOrder, MoveReport, NodeStatus, RemoteCluster, ShardStatus};
 use skein_data::{MoveId, SLOTS, ShardId};
 
 use crate::options::TargetArgs;
@@ -84,6 +84,12 @@ impl<'a> Followed<'a> {
     }
 }
 
+/// A node that has not measured its disk yet also reports 0 bytes, but warns of nothing.
+fn has_less_free(node: &NodeStatus, bytes: u64) -> bool {
+    let warns = node.warnings.iter().any(|it| it.kind == "disk_full" || it.kind == "disk_filling");
+    node.disk_free_bytes < bytes && (node.disk_free_bytes > 0 || warns)
+}
+
 /// Fails if the plan would fill a disk of some target, whose own clients would then be refused.
 fn check_room(plan: &[Transfer], status: &ClusterStatus) -> anyhow::Result<()> {
     let nodes_of = |shard: ShardId| {
@@ -98,8 +104,7 @@ fn check_room(plan: &[Transfer], status: &ClusterStatus) -> anyhow::Result<()> {
             bytes_with(source, target).min(nodes_of(source).map(|it| it.store_bytes).max().unwrap_or(0))
         };
         let needed = ByteSize(status.shards.iter().map(|source| from(source.id)).sum());
-        // A node that has not measured it yet reports 0.
-        if let Some(node) = nodes_of(target).find(|it| (1..needed.0).contains(&it.disk_free_bytes)) {
+        if let Some(node) = nodes_of(target).find(|it| has_less_free(it, needed.0)) {
             bail!(
                 "shard {target} would get up to {needed}, and {} has only {} free; add space or a shard, or choose slots with `skein move`",
                 node.id,
@@ -224,4 +229,12 @@ pub fn wait_for_leftovers(cluster: &mut RemoteCluster, slots: &RangeInclusive<u1
             return Ok(());
         }
     }
+}
+
+#[test]
+fn a_disk_without_a_free_byte_is_not_taken_for_one_that_is_unmeasured() {
+    let warnings =
+        serde_json::from_str(r#"[{"kind": "disk_full", "text": "", "is_symptom": false}]"#).unwrap();
+    let (full, starting) = (NodeStatus { warnings, ..NodeStatus::default() }, NodeStatus::default());
+    assert!(has_less_free(&full, 1) && !has_less_free(&full, 0) && !has_less_free(&starting, 1));
 }
