@@ -66,3 +66,7 @@ impl Cluster {
         }
     }
 }
+
+pub(super) fn is_over_a_limit(error: &Error) -> bool {
+    matches!(error, Error::Rejected(text) if text.contains(" is too "))
+}

@@ -6,7 +6,7 @@ use skein_client::{Command, Error, Reply};
 use skein_data::{StreamId, ValueType};
 use skein_rdb::Element;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, is_over_a_limit};
 use super::groups::FoundGroups;
 use super::marker::marker_of;
 use super::pace::Pace;
@@ -176,8 +176,4 @@ fn matches(element: &Element, reply: &Reply) -> bool {
 /// Whether a read has failed because the key has another type, or values far larger than the source's.
 pub(super) fn shows_other_value(error: &Error) -> bool {
     is_over_a_limit(error) || matches!(error, Error::Rejected(text) if text.starts_with("WRONGTYPE"))
-}
-
-pub(super) fn is_over_a_limit(error: &Error) -> bool {
-    matches!(error, Error::Rejected(text) if text.contains(" is too "))
 }

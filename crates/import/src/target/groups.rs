@@ -8,8 +8,7 @@ use skein_client::{Command, Script};
 use skein_data::Blob;
 use skein_rdb::{Element, GroupPart};
 
-use super::cluster::Cluster;
-use super::compare::is_over_a_limit;
+use super::cluster::{Cluster, is_over_a_limit};
 use super::writes::pending;
 use crate::group_replies::{
     GroupInfo, NAMES_PER_PAGE, ask_groups, ask_pending, ask_some_groups, groups, pending_entry,
