@@ -1,6 +1,6 @@
-# A spare or healer of 0.2.0 lets a withdrawn spare shut out a sound server
+# A spare or healer of 0.2.0 let a withdrawn spare shut out a sound server
 
-Status: open. Found by a model testing the fixes to healing.
+Status: fixed. Found by a model testing the fixes to healing.
 
 ## How it showed
 
@@ -8,12 +8,22 @@ A cluster was upgraded and finalized, while its waiting spare or its healer ran 
 
 ## Cause
 
-Only a new spare that a new healer has assigned notes that its node must [have its claim confirmed](dead-spares-claim-blocks-its-shard.md). The nodes' level says nothing of those two processes.
+Only a new spare that a new healer had assigned noted that its node must [have its claim confirmed](dead-spares-claim-blocks-its-shard.md).
 
 ## Fix
 
-None yet. The steps of an upgrade have both restarted. A claim would have to record that its spare knows of withdrawals.
+The node goes by `spare-PORT.id`, which every release writes, and learns from any peer whom to ask. It believes a peer that runs 0.2.0, since no healer's claim is withdrawn while one does.
+
+Such a spare also lists itself as a member in its host's `cluster.toml`. So the host's other nodes tell their peers of a former spare only once they have been told of it, and it shows itself only to a node that tells of it.
 
 ## Test
 
-`testing/known-bugs/old-spare-ignores-a-withdrawal.py` is expected to fail. It needs the previous release.
+`healing::spares::nor_does_one_that_an_earlier_release_has_listed_as_a_member`. The script that showed it held with the real 0.2.0 as the spare, and as the healer.
+
+## Cost
+
+Every former spare with an empty disk needs a peer's answer before it dials. A node that starts on the file which a withdrawn spare of 0.2.0 has written turns the old server away, until it gets the cluster's own `cluster.toml`.
+
+## Attempts that failed
+
+None was built. Refusing spares of 0.2.0 would have left an upgraded cluster without healing.

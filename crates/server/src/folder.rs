@@ -104,14 +104,16 @@ impl DataFolder {
         let places =
             membership.config.shards.iter().flat_map(|shard| (0..replicas).map(|at| shard.nodes.get(at)));
         let order = Vec::from_iter(places.map(|node| node.map_or("", |node| node.id.as_str())));
-        let change = match dir.note(PLACE_NOTE) {
+        let change = match dir.read_note(PLACE_NOTE)? {
             Some(noted) if noted != place => {
                 Some(format!("it has served as {noted}, and the config has this node as {place}"))
             }
-            _ => first_moved(&dir.note(ORDER_NOTE).unwrap_or_default(), &order)
+            _ => first_moved(&dir.read_note(ORDER_NOTE)?.unwrap_or_default(), &order)
                 .map(|id| format!("it has served with {id} at another position in the config")),
         };
-        if let Some(change) = change.filter(|_| dir.note(ORIGIN_NOTE).is_some()) {
+        if let Some(change) = change
+            && dir.read_note(ORIGIN_NOTE)?.is_some()
+        {
             let why = format!(
                 "{change}; shards and replicas cannot be added, removed or reordered by editing, so put back the cluster.toml that \
                  it ran with, and see `skein add-shard --help`"

@@ -28,6 +28,15 @@ use crate::levels::OwnLevels;
 /// The name of the note in the data folder that lists the replacements.
 const NOTE: &str = "successors";
 
+/// For how long a node keeps a replacement to itself.
+#[derive(PartialEq)]
+enum Until {
+    /// Another node tells it of that.
+    Told,
+    /// The same, or its replica has recovered.
+    Recovered,
+}
+
 pub(crate) struct Membership {
     pub me: NodeId,
     /// As it was read at startup. It may name servers that have been replaced since.
@@ -39,7 +48,7 @@ pub(crate) struct Membership {
     own: NodeConfig,
     current: RwLock<Arc<Config>>,
     /// The replicas whose replacements it keeps to itself.
-    withheld: Mutex<Vec<NodeId>>,
+    withheld: Mutex<BTreeMap<NodeId, Until>>,
     /// The replacements in shards that it has not heard of yet.
     unplaced: Mutex<Vec<(NodeId, NodeConfig)>>,
     pub dir: DataDir,
@@ -59,8 +68,16 @@ impl Membership {
         let mut noted = membership.learn(membership.dir.note(NOTE).unwrap_or_default().as_bytes());
         noted.extend(membership.unplaced.lock().iter().map(|&(place, _)| place));
         noted.retain(|&place| place != me);
-        *membership.withheld.lock() = noted;
+        *membership.withheld.lock() = noted.into_iter().map(|place| (place, Until::Recovered)).collect();
         membership
+    }
+
+    /// The config's servers at these places may never have taken them.
+    pub fn withhold_until_told(&self, places: Vec<NodeId>) {
+        let is_unconfirmed =
+            |&place: &NodeId| place != self.me && self.config_of(place) == *self.config.node(place);
+        let places = Vec::from_iter(places.into_iter().filter(is_unconfirmed));
+        self.withheld.lock().extend(places.into_iter().map(|place| (place, Until::Told)));
     }
 
     /// The config, with every replacement that this node knows of.
@@ -139,12 +156,12 @@ impl Membership {
 
     /// Its replica has recovered, so its folder is of the cluster's history. Returns whether there is more to tell now.
     pub fn trust_folder(&self) -> bool {
-        !std::mem::take(&mut *self.withheld.lock()).is_empty()
+        self.withheld.lock().extract_if(.., |_, until| *until == Until::Recovered).count() > 0
     }
 
     /// The entries of the replacement servers that it tells other nodes of, as JSON.
     pub fn successors(&self) -> String {
-        let withheld = self.withheld.lock().clone();
+        let withheld = Vec::from_iter(self.withheld.lock().keys().copied());
         self.successors_except(&withheld)
     }
 
@@ -154,6 +171,12 @@ impl Membership {
         let successors: Vec<_> =
             nodes.filter(|(place, node)| node.generation > 0 && !places.contains(place)).collect();
         serde_json::to_string(&successors).expect("a config can be encoded")
+    }
+
+    /// Whether another node's [`successors`](Self::successors) have this server.
+    pub fn is_among(&self, successors: &[u8]) -> bool {
+        let successors: Vec<(NodeId, NodeConfig)> = serde_json::from_slice(successors).unwrap_or_default();
+        successors.iter().any(|(place, server)| (*place, server.generation) == (self.me, self.own.generation))
     }
 
     /// Merges another node's [`successors`](Self::successors) in memory, and returns the entries that changed.
@@ -177,7 +200,7 @@ impl Membership {
             let (shard, replica) = (usize::from(place.shard), usize::from(place.replica));
             let holder = config.shards.get(shard).and_then(|shard| shard.nodes.get(replica));
             if is_told && holder.is_some_and(|holder| holder.generation <= successor.generation) {
-                self.withheld.lock().retain(|&other| other != place);
+                self.withheld.lock().remove(&place);
             }
             if holder.is_some_and(|holder| holder.generation < successor.generation) {
                 Arc::make_mut(&mut config).shards[shard].nodes[replica] = successor;

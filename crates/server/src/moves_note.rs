@@ -5,8 +5,8 @@ use skein_storage::{DataDir, Error};
 
 const NAME: &str = "moves";
 
-pub(crate) fn read(dir: &DataDir) -> MapChanges {
-    dir.note(NAME).and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default()
+pub(crate) fn read(dir: &DataDir) -> Result<MapChanges, Error> {
+    Ok(dir.read_note(NAME)?.and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default())
 }
 
 pub(crate) fn write(dir: &DataDir, moves: &MapChanges) -> Result<(), Error> {

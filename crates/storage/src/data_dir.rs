@@ -137,7 +137,7 @@ impl DataDir {
         self.swap_if_asked()?;
         // First, so that another node's store is not deleted along with a damaged log.
         store::check_owner(&self.path.join(STORE), &self.owner)?;
-        let old_tables = self.note(strays::OLD_TABLES_NOTE);
+        let old_tables = self.read_note(strays::OLD_TABLES_NOTE)?;
         self.quarantine().admit_strays(&strays::find(&self.path, old_tables.as_deref())?)?;
         self.discard_if_asked()?;
         let (log, stored) = Log::open(&self.path.join(LOG), &self.owner)?;
@@ -225,14 +225,22 @@ impl DataDir {
         files::replace(&self.path, &format!("{name}.note"), &files::seal(&(&self.owner, text)))
     }
 
-    /// The text last kept under `name`, unless that is missing, damaged or another node's.
+    /// As [`read_note`](Self::read_note), for a note that its reader can do without.
     pub fn note(&self, name: &str) -> Option<String> {
+        self.read_note(name).ok()?
+    }
+
+    /// The text last kept under `name`, unless that is missing, damaged or another node's. A read that fails may succeed next time.
+    pub fn read_note(&self, name: &str) -> Result<Option<String>, Error> {
         let path = self.path.join(format!("{name}.note"));
-        let (owner, text): (Owner, String) = files::read_sealed(&path).ok()?;
+        let (owner, text): (Owner, String) = match files::read_sealed(&path) {
+            Err(Error::Corrupt { .. }) => return Ok(None),
+            read => read?,
+        };
         if owner != self.owner {
             tracing::warn!("ignores {}, which was written by {owner}", path.display());
         }
-        (owner == self.owner).then_some(text)
+        Ok((owner == self.owner).then_some(text))
     }
 
     fn claim(&self) -> Result<(), Error> {

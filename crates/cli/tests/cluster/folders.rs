@@ -96,6 +96,23 @@ fn a_node_refuses_a_config_in_which_its_shard_or_its_place_has_changed() {
 }
 
 #[test]
+fn a_note_that_cannot_be_read_does_not_pass_for_a_missing_one() {
+    let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 1);
+    cluster.local.stop().unwrap();
+    for name in ["place.note", "order.note", "moves.note"] {
+        let note = cluster.local.data_dir("s0a").join(name);
+        drop(fs::remove_file(&note));
+        // No read gets through this, though a write would replace it.
+        std::os::unix::fs::symlink(name, &note).unwrap();
+        drop(cluster.local.fault(Fault::Restart, "s0a"));
+        eventually("the node to end", || cluster.local.pid("s0a").is_none());
+        assert!(cluster.log("s0a").contains(name));
+        fs::remove_file(&note).unwrap();
+    }
+    cluster.local.start().unwrap();
+}
+
+#[test]
 fn a_node_refuses_a_config_in_which_other_shards_have_changed_places() {
     let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 3);
     cluster.wait_for_origin_notes();

@@ -17,7 +17,7 @@ use crate::membership::Membership;
 
 pub(crate) const MAGIC: [u8; 6] = *b"config";
 
-/// In its place, this asks for a claim only if that is surely still open. It needs level 3.
+/// In its place, this asks for a claim only if that is surely still open. A node of 0.2.0 does not answer that.
 pub(crate) const CONFIRMED: [u8; 6] = *b"wanted";
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
@@ -39,14 +39,29 @@ pub(crate) async fn answer(
     send(stream, &[line(b""), frame(&serde_json::to_vec(&config)?), unclaimed].concat()).await
 }
 
-/// Asks the node at `peer`, whose certificate names `host`, on behalf of node `id`.
+/// The two configs of an [`answer`].
+pub(crate) struct Answer {
+    pub claimed: Config,
+    /// A node of 0.2.0 sends no second.
+    pub unclaimed: Option<Config>,
+}
+
+impl Answer {
+    /// The one that has node `id`, and whether that is so only by a claim which can be withdrawn.
+    pub fn config_of(&self, id: &str) -> Option<(&Config, bool)> {
+        let mut configs =
+            self.unclaimed.iter().map(|it| (it, false)).chain([(&self.claimed, self.unclaimed.is_some())]);
+        configs.find(|(config, _)| config.find(id).is_ok())
+    }
+}
+
+/// Asks the node at `peer`, whose certificate names `host`.
 pub(crate) async fn ask(
     magic: [u8; 6],
-    id: &str,
     peer: &Address,
     host: &str,
     keys: Option<&Keys>,
-) -> io::Result<Config> {
+) -> io::Result<Answer> {
     let exchange = async {
         let tcp = TcpStream::connect(peer.to_connect()).await?;
         let mut stream = match keys {
@@ -58,13 +73,10 @@ pub(crate) async fn ask(
         if !why.is_empty() {
             return Err(io::Error::other(String::from_utf8_lossy(&why).replace(char::is_control, "?")));
         }
-        let mut config: Config = serde_json::from_slice(&read_frame(&mut stream).await?)?;
-        // A node of 0.2.0 sends no second.
-        if let Ok(second) = read_frame(&mut stream).await {
-            let unclaimed: Config = serde_json::from_slice(&second)?;
-            config = if unclaimed.find(id).is_ok() { unclaimed } else { config };
-        }
-        config.validate().map(|()| config).map_err(io::Error::other)
+        let claimed = serde_json::from_slice(&read_frame(&mut stream).await?)?;
+        let unclaimed =
+            read_frame(&mut stream).await.ok().map(|it| serde_json::from_slice(&it)).transpose()?;
+        Ok(Answer { claimed, unclaimed })
     };
     timeout(TIMEOUT, exchange).await?
 }

@@ -26,7 +26,7 @@ use super::length_prefix::{frame, line, read_frame, read_line, send};
 use super::link_task::LinkTask;
 use super::names::Names;
 use super::preauth::{OTHER_USER, Rejection};
-use super::{config_fetch, local_users, preauth, revocations};
+use super::{config_fetch, local_users, preauth};
 use crate::clock;
 use crate::error::Error;
 use crate::levels::mismatch;
@@ -125,7 +125,6 @@ impl Connector {
         stats: Arc<Stats>,
         shutdown: Shutdown,
     ) -> Self {
-        keys.iter().for_each(|keys| revocations::recall(&membership.dir, keys));
         let partition = AtomicU8::new(Partition::None as u8);
         Self {
             membership,
@@ -410,7 +409,8 @@ impl Connector {
         successors: &[u8],
         mut stream: Stream,
     ) -> io::Result<(Hello, Stream)> {
-        if self.is_hidden() && hello.generations.1 != self.membership.own().generation {
+        // A node that only shares its config file dials it too.
+        if self.is_hidden() && !self.membership.is_among(successors) {
             return Err(ErrorKind::NotConnected.into());
         }
         self.set_hidden(false);

@@ -42,7 +42,7 @@ async fn wait_until_wanted(node: &Observer, old: &NodeConfig) {
                 .chain(Some(old).filter(|old| old.id != *id))
                 .map(|peer| (&peer.peer, &*peer.client.host)),
         );
-        let Err(error) = joining::fetch(config_fetch::CONFIRMED, id, &peers, node.keys.as_deref()).await
+        let Err(error) = joining::fetch(joining::Claim::Confirmed, id, &peers, node.keys.as_deref()).await
         else {
             return;
         };

@@ -2,11 +2,11 @@
 
 use std::path::Path;
 
-use skein_config::{Address, Config, LearnerConfig};
+use skein_config::{Address, Config, LearnerConfig, NodeConfig};
 use skein_trust::{Keys, durably};
 
 use crate::error::Error;
-use crate::net::config_fetch;
+use crate::net::config_fetch::{self, CONFIRMED, MAGIC};
 use crate::security::Security;
 
 /// Makes sure that the config at `path` has node `id`. If it is missing or lacks that, these peer addresses are asked in turn.
@@ -20,26 +20,51 @@ pub fn join(path: &Path, id: &str, peers: &[Address], security: &Security) -> Re
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let peers = Vec::from_iter(peers.iter().map(|peer| (peer, &*peer.host)));
-    let fetched = runtime.block_on(fetch(config_fetch::MAGIC, id, &peers, keys.as_ref()));
+    let fetched = runtime.block_on(fetch(Claim::Confirmed, id, &peers, keys.as_ref()));
     // Dropping it would wait for name lookups, which have no timeout.
     runtime.shutdown_background();
     keep(path, id, &fetched?)
 }
 
+/// On whose word a server believes that its shard has a claim for it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Claim {
+    /// Any replica's, although that may have missed a withdrawal.
+    Reported,
+    /// Only the leader's, after a commit.
+    Confirmed,
+}
+
 /// The first config that has node `id`. Each peer comes with the host that its certificate names.
 pub(super) async fn fetch(
-    magic: [u8; 6],
+    claim: Claim,
     id: &str,
     peers: &[(&Address, &str)],
     keys: Option<&Keys>,
 ) -> Result<Config, Error> {
+    let mut peers = Vec::from_iter(peers.iter().map(|&(peer, host)| (peer.clone(), host.to_owned())));
     let mut failures = Vec::new();
-    for &(peer, host) in peers {
-        match config_fetch::ask(magic, id, peer, host, keys).await {
-            Ok(config) if config.find(id).is_ok() => return Ok(config),
-            Ok(_) => failures.push(format!("{peer} knows no node `{id}`")),
-            Err(cause) => failures.push(format!("{peer}: {cause}")),
+    while let Some((peer, host)) = peers.get(failures.len()).cloned() {
+        let mut answer = config_fetch::ask(MAGIC, &peer, &host, keys).await;
+        if let Ok(first) = &answer
+            && let Some((config, true)) = first.config_of(id).filter(|_| claim == Claim::Confirmed)
+        {
+            // Any member may lead, even the old server.
+            let shard = config.find(id)?.0.shard;
+            let members =
+                first.unclaimed.iter().flat_map(Config::nodes).filter(|(place, _)| place.shard == shard);
+            let members = members.map(|(_, member)| (member.peer.clone(), member.client.host.clone()));
+            peers.extend(Vec::from_iter(members.filter(|member| !peers.contains(member))));
+            answer = config_fetch::ask(CONFIRMED, &peer, &host, keys).await;
         }
+        failures.push(match answer.as_ref().map(|answer| answer.config_of(id)) {
+            Ok(Some((config, _))) => match config.validate() {
+                Ok(()) => return Ok(config.clone()),
+                Err(cause) => format!("{peer}: {cause}"),
+            },
+            Ok(None) => format!("{peer} knows no node `{id}`"),
+            Err(cause) => format!("{peer}: {cause}"),
+        });
     }
     Err(Error::NotFetched(failures.join("; ")))
 }
@@ -58,9 +83,25 @@ pub(super) fn merged(path: &Path, id: &str, fetched: &Config) -> Result<Config, 
             config.learners.push(LearnerConfig { replaces: holder.id, node: node.clone() });
         }
     }
+    forget_withdrawn(&mut config, fetched.find(id)?.1, fetched);
     config.validate()?;
     config.find(id)?;
     Ok(config)
+}
+
+/// Drops the other servers that have an address of `own`. They were spares here, whose claims have been withdrawn.
+fn forget_withdrawn(config: &mut Config, own: &NodeConfig, fetched: &Config) {
+    let is_own = |address: Address| own.addresses().into_iter().any(|(_, it)| it == address);
+    let has_given_way =
+        |server: &NodeConfig| server.id != own.id && server.addresses().into_iter().any(|(_, it)| is_own(it));
+    config.learners.retain(|learner| !has_given_way(&learner.node));
+    for (place, member) in fetched.nodes() {
+        let listed = config.shards[usize::from(place.shard)].nodes.get_mut(usize::from(place.replica));
+        listed
+            .filter(|listed| has_given_way(listed))
+            .into_iter()
+            .for_each(|listed| listed.clone_from(member));
+    }
 }
 
 pub(super) fn keep(path: &Path, id: &str, fetched: &Config) -> Result<(), Error> {

@@ -57,6 +57,7 @@ pub fn run(
     seals: Seals,
 ) -> Result<(), Error> {
     let (seals, displaced) = (seals.checked()?, spare::take_place(&mut config, config_path, id));
+    let unconfirmed = spare::places(&config, config_path);
     // The setting is this machine's alone, and earlier releases could not read a config that has it.
     if !std::mem::take(&mut config.all_local_users) && matches!(security, Security::LoopbackOnly) {
         crate::net::local_users::shut_out_others();
@@ -65,7 +66,7 @@ pub fn run(
         .enable_all()
         .max_blocking_threads(BLOCKING_THREADS)
         .build()?;
-    let result = runtime.block_on(serve(config, id, data, security, seals, displaced));
+    let result = runtime.block_on(serve(config, id, data, security, seals, displaced, unconfirmed));
     // Threads that still run would panic if they found it shut down.
     std::mem::forget(runtime);
     result
@@ -78,6 +79,7 @@ async fn serve(
     security: Security,
     seals: Seals,
     displaced: Option<skein_config::NodeConfig>,
+    unconfirmed: Vec<skein_protocol::NodeId>,
 ) -> Result<(), Error> {
     let (me, own) = config.find(id)?;
     let hangups = reload::catch_hangups()?;
@@ -93,6 +95,8 @@ async fn serve(
     let (frontend_mailboxes, frontend_inboxes) = pollers.of_frontends().iter().map(Poller::mailbox).unzip();
     let frontends = Arc::new(Frontends::new(frontend_mailboxes, config.memory.as_u64()));
     let membership = Arc::new(Membership::load(me, own.clone(), config.clone(), dir.clone()));
+    membership.withhold_until_told(unconfirmed);
+    keys.iter().try_for_each(|keys| crate::net::revocations::recall(&dir, keys))?;
     let (shutdown, mut ended) = Shutdown::new();
     let stats = Arc::<Stats>::default();
     let connector = Arc::new(Connector::new(
@@ -219,7 +223,7 @@ fn open(
 
     let nonce = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
     let checkpoint = (checkpoint.position.index > 0).then_some(&checkpoint);
-    let required_moves = crate::moves_note::read(dir);
+    let required_moves = crate::moves_note::read(dir)?;
     let settings = Settings {
         sealed_epoch,
         kept_seals,

@@ -5,8 +5,7 @@
 //!
 //! ```text
 //! spare-PORT.json    what it has accepted, until that is installed
-//! spare-PORT.id      the node that it has become
-//! ID.was-spare       tells that node to check its claim at its first start
+//! spare-PORT.id      the node that it has become, which checks its claim at its first start
 //! cluster.toml       as on any server
 //! keys/
 //! ```
@@ -22,6 +21,7 @@ use axum::middleware::from_fn;
 use axum::routing::get;
 use axum::{Json, Router};
 use skein_config::{Address, Assignment, Config, LearnerConfig, NodeConfig};
+use skein_protocol::NodeId;
 use skein_trust::{Keys, write_secret};
 use tokio::sync::{Mutex, Notify};
 
@@ -80,7 +80,6 @@ impl Spare {
                 let holder = &mut config.shards[usize::from(place.shard)].nodes[usize::from(place.replica)];
                 let node = std::mem::replace(holder, old);
                 config.learners.push(LearnerConfig { replaces, node });
-                write_secret(&spare.dir.join(marker_of(&id)), "")?;
             }
             joining::keep(&spare.config_path(), &id, &config)?;
             write_secret(&done, &id)?;
@@ -96,7 +95,7 @@ impl Spare {
     }
 
     fn file(&self, extension: &str) -> PathBuf {
-        self.dir.join(format!("spare-{}.{extension}", self.address.port))
+        self.dir.join(file_name(&self.address, extension))
     }
 
     fn is_taken(&self) -> bool {
@@ -134,14 +133,25 @@ impl Spare {
 
 /// If node `id` began as a spare, gives it its place in `config`, and returns the server that was listed there.
 pub(super) fn take_place(config: &mut Config, path: &Path, id: &str) -> Option<NodeConfig> {
-    let (place, own) = config.find(id).ok().filter(|_| path.with_file_name(marker_of(id)).exists())?;
+    let (place, own) = config.find(id).ok().filter(|(_, own)| was_spare(own, path))?;
     let (own, listed) = (own.clone(), config.node(place).clone());
     config.learn_successor(place, &own);
     Some(listed)
 }
 
-fn marker_of(id: &str) -> String {
-    format!("{id}.was-spare")
+/// The places of the members that began as spares with this config file. A spare of 0.2.0, or one that such a healer has assigned, lists
+/// itself there as a member before its shard has it.
+pub(super) fn places(config: &Config, path: &Path) -> Vec<NodeId> {
+    config.nodes().filter(|(_, node)| was_spare(node, path)).map(|(place, _)| place).collect()
+}
+
+fn was_spare(node: &NodeConfig, config_path: &Path) -> bool {
+    let path = config_path.with_file_name(file_name(&node.client, "id"));
+    node.generation > 0 && fs::read_to_string(&path).map_or_else(|_| path.exists(), |id| id.trim() == node.id)
+}
+
+fn file_name(address: &Address, extension: &str) -> String {
+    format!("spare-{}.{extension}", address.port)
 }
 
 async fn serve(spare: Arc<Spare>) -> Result<(), Error> {
@@ -199,7 +209,7 @@ async fn assign(
         return Err(refused("only one of the spare and the cluster is locked"));
     }
     let peers = Vec::from_iter(assignment.peers.iter().map(|peer| (&peer.peer, &*peer.client.host)));
-    let fetched = joining::fetch(crate::net::config_fetch::MAGIC, id, &peers, waiting.keys.as_deref())
+    let fetched = joining::fetch(joining::Claim::Reported, id, &peers, waiting.keys.as_deref())
         .await
         .map_err(refused)?;
     let config = joining::merged(&spare.config_path(), id, &fetched).map_err(refused)?;

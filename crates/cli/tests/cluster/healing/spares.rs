@@ -246,6 +246,101 @@ fn a_spare_that_has_accepted_takes_no_place_once_its_claim_is_cancelled() {
     assert_eq!(prod.remote().config_of(prod.remote().config.node(S0B), TIMEOUT).unwrap().node(S0C).id, "s0c");
 }
 
+impl Deployment {
+    /// Has the spare on host 5 accept a place, without starting its node.
+    fn accept(&mut self, place: NodeId) -> NodeConfig {
+        let server = self.claim(5, place).unwrap();
+        self.spawn("spare", self.skein(&format!("spare --listen {} --dir etc5", server.client)));
+        eventually("it to listen", || {
+            self.remote().probe_spares(std::slice::from_ref(&server.client)).unwrap()[0].is_ok()
+        });
+        eventually("it to accept", || match self.remote().assign_spare(place, &server, None) {
+            Err(Error::Refused { reason, .. }) if reason.contains("knows no node") => false,
+            Err(error @ Error::Refused { .. }) => panic!("{error}"),
+            result => result.is_ok() || self.path(&format!("etc5/spare-{}.id", server.client.port)).exists(),
+        });
+        assert!(self.servers.get_mut("spare").unwrap().0.wait().unwrap().success());
+        server
+    }
+
+    /// Leaves the files of host 5 as a spare of 0.2.0 does.
+    fn list_as_member(&self, place: NodeId, server: &NodeConfig) {
+        let mut config = self.remote().config;
+        config.learn_successor(place, server);
+        fs::write(self.path("etc5/cluster.toml"), toml::to_string(&config).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn nor_does_one_that_an_earlier_release_has_listed_as_a_member() {
+    let mut prod = start("--insecure --shards 2");
+    let server = prod.accept(S0C);
+    prod.list_as_member(S0C, &server);
+    succeeds(&mut prod.skein("replace --dir prod s0c --cancel"));
+
+    // This node shares the spare's config.
+    prod.kill(&["s1c"]);
+    prod.spawn("s1c", prod.skein("node --config etc5/cluster.toml --id s1c --data s1c --insecure"));
+    let mut late = prod.skein(&format!("spare --listen {} --dir etc5 --data data5", server.client));
+    let _late = Server(late.stderr(fs::File::create(prod.path("late.log")).unwrap()).spawn().unwrap());
+    eventually("it to ask", || fs::read_to_string(prod.path("late.log")).unwrap().contains("knows no node"));
+    prod.wait_until_healthy();
+    assert_eq!(prod.ask("s0c", "MSET a 1 b 2"), ok());
+    for (_, node) in prod.remote().config.nodes().filter(|(_, node)| node.id != "s1c") {
+        assert_eq!(prod.remote().config_of(node, TIMEOUT).unwrap().node(S0C).id, "s0c");
+    }
+}
+
+#[test]
+fn a_withdrawn_spare_that_is_reset_can_take_another_place() {
+    let mut prod = start("--insecure --shards 1");
+    for (place, old, is_listed_as_member) in [(S0C, "s0c", false), (S0B, "s0b", true), (S0C, "s0c", false)] {
+        let server = prod.accept(place);
+        if is_listed_as_member {
+            prod.list_as_member(place, &server);
+        }
+        succeeds(&mut prod.skein(&format!("replace --dir prod {old} --cancel")));
+        fs::remove_file(prod.path(&format!("etc5/spare-{}.id", server.client.port))).unwrap();
+    }
+}
+
+#[test]
+fn a_replica_that_has_missed_a_withdrawal_lets_nobody_join() {
+    let mut prod = start("--insecure --shards 1");
+    let server = prod.claim(5, S0C).unwrap();
+    let peer = prod.remote().config.node(S0B).peer.clone();
+    let mut stale = Vec::new();
+    eventually("it to have the claim", || {
+        let mut stream = std::net::TcpStream::connect(peer.to_connect()).unwrap();
+        stale.clear();
+        stream.write_all(b"config").and_then(|()| stream.read_to_end(&mut stale)).ok();
+        String::from_utf8_lossy(&stale).contains(&server.id)
+    });
+    succeeds(&mut prod.skein("replace --dir prod s0c --cancel"));
+    // This stands for the replica.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        stream.read_exact(&mut [0; 6]).and_then(|()| stream.write_all(&stale)).unwrap();
+    });
+    let join = |id: &str, peer| {
+        format!("node --id {id} --data new --config etc/cluster.toml --join {peer} --insecure")
+    };
+    let mut late = Server(prod.skein(&join(&server.id, address.to_string())).spawn().unwrap());
+    eventually("it to end", || late.0.try_wait().unwrap().is_some() || prod.path("new").exists());
+    assert!(!prod.path("etc/cluster.toml").exists());
+
+    let wanted = prod.claim(5, S0C).unwrap();
+    let peers = Vec::from_iter(prod.remote().config.nodes().map(|(_, node)| node.peer.to_string())).join(",");
+    eventually("one whose claim is open to join", || {
+        if prod.servers.get_mut("new").is_none_or(|it| it.0.try_wait().unwrap().is_some()) {
+            prod.spawn("new", prod.skein(&join(&wanted.id, peers.clone())));
+        }
+        prod.path("etc/cluster.toml").exists()
+    });
+}
+
 #[test]
 fn a_misspelt_zone_is_refused() {
     let scratch = tempfile::TempDir::new().unwrap();
