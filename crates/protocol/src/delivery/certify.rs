@@ -3,7 +3,7 @@
 //! Each run has an [allowance](Scheduler::allowance) from flow control. An open transaction that needs more is queued at the
 //! throttle, and takes the same [step](Scheduler::step) again when it is served.
 
-use skein_data::{Applied, Timestamp, TokenWindow, View, replay, run_within};
+use skein_data::{Applied, Rejection, StepError, Timestamp, TokenWindow, Verdict, View, replay, run_within};
 
 use super::flow::{LOGGING_FACTOR, PartCosts};
 use super::overlay::Located;
@@ -33,10 +33,13 @@ impl Scheduler {
         if self.throttle.holds(id) {
             return None;
         }
-        if let Some(applied) = self.run_by_slots(id, run) {
+        if let Some(applied) = self.run_by_slots(id, run).or_else(|| self.run_skipped(id, run, env)) {
             return Some(applied);
         }
         let decision = if let Run::Delivery(decision) = run { Some(decision) } else { None };
+        if decision.is_none() && !self.awaited.is_empty() {
+            self.read_for_waiters(&self.open[&id].part.clone(), store, env.cx);
+        }
         let kept = decision.and_then(|decision| self.take_kept_run(id, decision, store));
         let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
         let known_bytes =
@@ -62,6 +65,20 @@ impl Scheduler {
         applied
     }
 
+    /// What stands in for the run of a transaction that is [skipped](crate::Replica::skip).
+    #[inline]
+    fn run_skipped(&self, id: TxnId, run: Run, env: &Env) -> Option<Applied> {
+        env.cx.settings.skipped.iter().find(|name| **name == format!("{id:?}"))?;
+        let Open { proposed, part, .. } = &self.open[&id];
+        let position = part.steps.first().map_or(0, |step| step.position);
+        Some(Applied::of(match run {
+            Run::Delivery(decision) => proposed.own_verdict(decision).clone(),
+            // A batch cannot be rejected as a whole.
+            _ if part.is_batch() => Verdict::Moved,
+            _ => Verdict::No(Rejection::Failed { position, error: StepError::TooExpensive }),
+        }))
+    }
+
     /// Certifies a part that is a whole transaction, and works out its writes, unless that would cost more than `allowance`.
     pub(super) fn run_alone(
         &mut self,
@@ -85,6 +102,7 @@ impl Scheduler {
         store: &impl View,
         env: &Env,
     ) -> Option<Applied> {
+        self.read_for_waiters(part, store, env.cx);
         let store = self.overlay.shortcut(part, store);
         let budget = env.cx.settings.limits.budget(allowance);
         let mut applied =

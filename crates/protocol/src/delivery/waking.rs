@@ -262,6 +262,20 @@ impl AwaitedKeys {
         }
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    /// The highest id `below` this one after which entries are wanted, and the number of the last waiter who wants those.
+    pub fn last_reader(&self, key: &Blob, below: StreamId) -> Option<(StreamId, u64)> {
+        let line = self.lines.get(key)?;
+        let places = (Want::EntryAfter(StreamId::MIN), 0)..(Want::EntryAfter(below), 0);
+        let asleep = line.asleep.range(places.clone()).next_back().map(|(place, _)| place);
+        let (want, arrival) = asleep.max(line.awake.range(places).next_back())?;
+        if let Want::EntryAfter(id) = want { Some((*id, *arrival)) } else { None }
+    }
+
     pub fn on_lost(&mut self, node: NodeId) {
         self.lost.insert(node);
     }
@@ -342,12 +356,17 @@ impl AwaitedKeys {
             };
             line.needs_look = false;
             let whole_key = Key::data(key.clone());
-            let value = data.get(&whole_key).map(|record| record.value);
+            let found = data.try_get(&whole_key);
+            let (is_missed, value) = (found.is_none(), found.flatten().map(|record| record.value));
             let mut chosen = line.choose(value.as_ref().and_then(Offer::of));
             chosen.extend(line.choose_in_groups(|group, limit| match &value {
                 Some(Value::Stream(stream)) => stream.undelivered(&whole_key, data, group, limit),
                 _ => None,
             }));
+            // The leader does not wait for its disk. Their attempts will.
+            if is_missed {
+                chosen = line.asleep.values().copied().collect();
+            }
             cx.count_steps(1 + chosen.len() + line.groups.len());
             for who in chosen {
                 let waiter = line.waiters.get_mut(&who).expect("whoever sleeps is a waiter");

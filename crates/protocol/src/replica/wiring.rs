@@ -139,7 +139,9 @@ impl Replica {
         let cx = &mut self.cx;
         match notice {
             Notice::NoMajority if from == self.directory.leader(from.shard) => {
-                self.delegate.on_no_majority(from.shard, &self.directory, cx)
+                self.delegate.on_no_majority(from.shard, &self.directory, cx);
+                let env = &mut env_of!(self);
+                self.scheduler.iter_mut().for_each(|scheduler| scheduler.on_no_majority(from.shard, env));
             }
             Notice::NoMajority => {}
             Notice::ShardFull => self.directory.hear_full(from.shard, cx),
@@ -160,6 +162,7 @@ impl Replica {
                 self.directory.hear(from);
                 self.delegate.on_contended(id, from.shard, contention, cx);
             }
+            Notice::Released(id) => self.delegate.on_released(id, cx),
             Notice::AskRelease(id) => {
                 let has_leader = self.group.known_leader().is_some() && !self.group.awaits_slow_disks();
                 self.delegate.on_ask_release(from, id, has_leader, cx)
@@ -238,12 +241,6 @@ impl Replica {
 
     fn on_request(&mut self, from: NodeId, request: Request) {
         let cx = &mut self.cx;
-        if let Request::TooOld(id) = request {
-            self.delegate.on_released(id, cx);
-            if self.scheduler.is_none() && id.delegate == cx.me {
-                return;
-            }
-        }
         // Clients that only wait leave a shard idle.
         if self.scheduler.is_none() || !matches!(request, Request::Await(_)) {
             self.group.on_leader_needed(cx);
@@ -363,9 +360,7 @@ impl Replica {
                         scheduler.iter_mut().for_each(|it| _ = it.finish_lost_flip(id, &mut env));
                     }
                     scheduler.iter_mut().for_each(|scheduler| scheduler.on_learned(id, &learned, &mut env));
-                    if let Learned::Outcome(outcome) = learned {
-                        delegate.on_outcome(id, &outcome, env.cx);
-                    }
+                    delegate.on_learned(id, learned, env.cx);
                 }
                 if !scheduler.as_mut().is_some_and(|scheduler| scheduler.run(store, &mut env)) {
                     break;
@@ -429,7 +424,9 @@ impl Replica {
         if let Some(scheduler) = &self.scheduler
             && group.leader().must_report_no_majority(cx)
         {
-            for delegate in scheduler.readers(cx) {
+            let mut waiting = scheduler.readers(cx);
+            waiting.extend(scheduler.leaders_awaiting_votes(directory, cx));
+            for delegate in waiting {
                 cx.send(delegate, Notice::NoMajority);
             }
         }

@@ -253,13 +253,13 @@ fn named_in(message: &Message) -> &[TxnId] {
     std::slice::from_ref(match message {
         Message::Evidence(Evidence::Proposal(proposal)) => &proposal.id,
         Message::Evidence(Evidence::Vote(vote)) => &vote.id,
-        Message::Evidence(Evidence::Outcome(id, _) | Evidence::Locked(id, ..))
+        Message::Evidence(Evidence::Outcome(id, _) | Evidence::Locked(id, ..) | Evidence::Fate(id, _))
         | Message::ReadReply(id, _)
         | Message::Notice(Notice::AskRelease(id) | Notice::ExceedsMargin(id) | Notice::Outdated(id))
         | Message::Notice(Notice::LargeReply(id, _) | Notice::Contended(id, _) | Notice::Moved(id, _)) => id,
         Message::Request(Request::Part { id, .. } | Request::Read(id, _)) => id,
         Message::Request(Request::QueryStatus(id) | Request::TooOld(id) | Request::Arriving(id)) => id,
-        Message::Request(Request::KeepKeys(id, _)) => id,
+        Message::Request(Request::KeepKeys(id, _)) | Message::Notice(Notice::Released(id)) => id,
         Message::Request(Request::AskEnded(ids) | Request::Ended(ids)) => return ids,
         _ => return &[],
     })
