@@ -1,6 +1,6 @@
 # A folder from before a restore shuts out the servers that its history had replaced
 
-Status: open if copies of all folders are put back by hand. [`skein restore`](../backups.md#cold-copies) avoids it, since its new cluster refuses every earlier folder.
+Status: fixed from level 3, but for the cases that look exactly like a real replacement. [`skein restore`](../backups.md#cold-copies) avoids it, since its new cluster refuses every earlier folder.
 
 ## How it showed
 
@@ -19,7 +19,9 @@ whichever shard it is of. Any other node then tells its shard. It still turns th
 
 **Why it is safe.** The list only decides whom to dial and whom to turn away. A replaced server is kept from voting by the generations in the epochs, and the simulator, which has no such list, lets it run on.
 
-**What is left:** a replica lags behind the restore, and [believes the folder's epochs](abandoned-folder-stops-a-lagging-node.md). Or the folder knows of no commit after the backup, and so recovers. Or a node starts with the abandoned `cluster.toml`, as the abandoned successor does.
+A replica that lags behind the restore [holds the folder's epochs back](abandoned-folder-stops-a-lagging-node.md#fix).
+
+**What is left:** such a replica hears no sound peer, and may go on without one, as after a confirmation. Or the folder knows of no commit after the backup, and so recovers. Or a node starts with the abandoned `cluster.toml`, as the abandoned successor does.
 Each looks exactly like a real replacement.
 
 [The former manual](../backups.md#a-folder-from-before-a-restore) has a way out that loses nothing: the operator gives the server a higher generation in `cluster.toml`, and it rejoins with its own folder.
@@ -27,7 +29,7 @@ Each looks exactly like a real replacement.
 
 ## Test
 
-In `testing/sim/tests/sim/histories.rs`, `nor_does_it_tell_such_a_replica_of_a_successor` is expected to fail. `an_abandoned_folder_raises_no_generation` covers the epochs.
+In the simulator, `nor_does_it_tell_such_a_replica_of_a_successor` covers the replica that lags. `an_abandoned_folder_raises_no_generation` covers the epochs.
 
 In `crates/cli/tests/cluster/histories.rs`, `an_abandoned_folder_keeps_its_replacements_to_itself` fails without the fix, and `a_node_that_has_recovered_tells_of_the_replacements_in_its_folder` fails if a node does not tell its shard.
 `a_higher_generation_brings_back_a_server_that_an_abandoned_folder_has_shut_out` takes the way out, with a commit that only that server has. It now needs the abandoned `cluster.toml` to shut that server out.

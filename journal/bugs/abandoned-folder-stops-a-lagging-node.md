@@ -1,6 +1,6 @@
 # A replica that lags behind a restore believes the epochs of an abandoned folder
 
-Status: open if copies of all folders are put back by hand. [`skein restore`](../backups.md#cold-copies) avoids it, since its new cluster refuses every earlier folder.
+Status: fixed from level 3, if the replica can hear a sound peer. Otherwise [no fix is possible](#attempts-that-failed). [`skein restore`](../backups.md#cold-copies) avoids it, since its new cluster refuses every earlier folder.
 
 ## How it showed
 
@@ -15,15 +15,21 @@ By the same rule, a folder that knows of no commit after the backup is believed 
 
 ## Fix
 
-None.
+`protocol/src/group/hearsay.rs` has the rules for a replica without a commit since its start, and a peer that knows of more commits but has not recovered.
+
+- From a question it takes no epochs of third parties. Safety rests only on those in answers.
+- It holds back those of an answer while that is the only one. It takes them before it records another, or picks a fence. An answer that another peer contradicts is set aside.
+- If it is told that it is superseded, it drops all but recovery messages, and asks the others for their histories. It stops after a second, unless one contradicts the accuser.
+
+So no answer counts without its epochs, and a process that may have a twin takes no part while it waits. The earlier attempts lacked one or the other.
 
 ## Test
 
-In `testing/sim/tests/sim/histories.rs`, `nor_does_it_stop_one_that_lags_behind_the_fork` is expected to fail.
+In the simulator, `histories::nor_does_it_stop_one_that_lags_behind_the_fork` and `histories::hearsay`. The two tests from [the review](#review) are unchanged.
 
 ## Cost
 
-None.
+A real former process that neither leads nor has a commit since its start exits a second later.
 
 ## Attempts that failed
 
@@ -33,7 +39,7 @@ while another peer contradicted the sender, and for a second in any case. In 3,0
 It could not have closed the bug. Nor can any mark that a restore leaves, in a confirmation or in the recovery that follows it. Take a replica that has been down since the backup, and now hears only the folder.
 Its disk and its messages are exactly those of a shard that was never restored, and whose third replica is dead. That shard has to go on from the folder, and the replica must know its epochs before it counts its answer.
 
-It could put that off until it has heard enough, which takes a confirmation at the default tolerance. That was not built. It would hold answers whose epochs it does not yet obey, so commits would depend on it.
+It could put that off until it has heard enough, which takes a confirmation at the default tolerance. The fix does so. That was first thought too risky: it would hold answers whose epochs it does not yet obey, so commits would depend on it.
 And a former process would no longer stop on the word of its only living peer, which needs it restarted.
 
 **A replica that lags asks the others first, and takes no part meanwhile.** This later attempt was to avoid the stale reads below. If a recovering peer knew of more commits and of a later process of anybody else, a replica without a commit
@@ -41,6 +47,9 @@ since its start stopped leading, following and voting. It asked the others for t
 
 It was undone after its first run. The replica still stopped in the test above, extended to restarts and replacements. Five tests of twins failed, in at least one because a sound recovery came too late.
 Seed 28 of `forks.rs` ended in a shard that waited for an operator. None of these was traced.
+
+**The first versions of the fix** had three faults. They believed a `Superseded` at once. They took a peer's agreement from before the fork as a reason to stop. And they asked the others anew at every accusation,
+so that two simulated seeds were busy without end.
 
 ## Review
 

@@ -22,7 +22,8 @@
 //!
 //! A folder from [another history](super::divergence) knows epochs of processes that never ran in this one. So two replicas whose
 //! committed logs contradict each other take no epochs from each other. They still exchange the questions and answers of a recovery, to
-//! report the two histories. No such answer counts, so to the rules above this is the same as if those messages were lost.
+//! report the two histories. No such answer counts, so to the rules above this is the same as if those messages were lost. A replica
+//! that lags cannot compare, and so [asks another](super::hearsay).
 
 use super::{Group, Phase};
 use crate::context::Context;
@@ -46,6 +47,7 @@ impl Group {
         if self.is_outside_group(cx) {
             return false;
         }
+        let Some(theirs) = self.weigh(from, theirs, message, cx) else { return false };
         if theirs == self.hard.epochs {
             return true;
         }

@@ -30,6 +30,7 @@ mod epochs;
 mod follow;
 mod full_disks;
 mod handover;
+mod hearsay;
 mod idle;
 mod lead;
 mod leadership;
@@ -54,6 +55,7 @@ use self::election::Candidate;
 use self::follow::Follower;
 use self::full_disks::FullDisks;
 use self::handover::Handover;
+use self::hearsay::Hearsay;
 use self::lead::Leader;
 use self::leadership::Leadership;
 pub(crate) use self::log::Log;
@@ -95,6 +97,7 @@ pub(crate) struct Group {
     deposits: Deposits,
     disk_loss: Option<DiskLoss>,
     witnesses: Witnesses,
+    hearsay: Hearsay,
     known_term: KnownTerm,
     pub succession: Succession,
     // No vote, ack or commit depends on the rest, which others may therefore use directly.
@@ -145,6 +148,7 @@ impl Group {
             deposits: Deposits::new(cx),
             disk_loss: None,
             witnesses: Witnesses::default(),
+            hearsay: Hearsay::default(),
             known_term: KnownTerm::default(),
             succession: Succession::default(),
             retention: Retention::default(),

@@ -81,8 +81,7 @@ async fn serve(
     displaced: Option<skein_config::NodeConfig>,
     unconfirmed: Vec<skein_protocol::NodeId>,
 ) -> Result<(), Error> {
-    let (me, own) = config.find(id)?;
-    let hangups = reload::catch_hangups()?;
+    let ((me, own), hangups) = (config.find(id)?, reload::catch_hangups()?);
     let keys = security.keys(&config, me, own)?.map(Arc::new);
     let is_rolling = take_restarting_file(data);
     let (folder, dir) = DataFolder::enter(data, &config, me, own)?;
@@ -97,8 +96,7 @@ async fn serve(
     let membership = Arc::new(Membership::load(me, own.clone(), config.clone(), dir.clone()));
     membership.withhold_until_told(unconfirmed);
     keys.iter().try_for_each(|keys| crate::net::revocations::recall(&dir, keys))?;
-    let (shutdown, mut ended) = Shutdown::new();
-    let stats = Arc::<Stats>::default();
+    let ((shutdown, mut ended), stats) = (Shutdown::new(), Arc::<Stats>::default());
     let connector = Arc::new(Connector::new(
         membership.clone(),
         keys.clone(),

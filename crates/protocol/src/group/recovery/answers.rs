@@ -25,6 +25,11 @@ impl Answers {
         *self.of(replica) = Some(state);
     }
 
+    /// Those who have answered, whether or not that counts.
+    pub fn recorded(&self) -> impl Iterator<Item = u8> {
+        (0..).zip(&self.latest).filter(|(_, answer)| answer.is_some()).map(|(replica, _)| replica)
+    }
+
     /// The answers that count.
     fn counted(&self) -> [Option<PeerState>; MAX_REPLICAS] {
         let mut counted = self.latest;

@@ -132,6 +132,15 @@ impl Recovery {
         }
     }
 
+    pub fn is_probing(&self) -> bool {
+        self.stage == Stage::Probe
+    }
+
+    /// The replicas whose answers it holds.
+    pub fn answered(&self) -> impl Iterator<Item = u8> {
+        self.answers.recorded()
+    }
+
     pub fn fence(&self) -> Option<Ballot> {
         match self.stage {
             Stage::Probe | Stage::Recheck => None,
@@ -203,6 +212,7 @@ impl Group {
         match stage {
             Stage::Copy(fence) => return self.copy_log(fence, cx),
             _ if !self.has_heard_enough(recovery, cx) => return self.ask_peers(cx),
+            _ if self.take_hearsay(cx) => {}
             Stage::Probe if cx.settings.replicas > 3 => self.recovery().begin_round(Stage::Recheck, cx),
             Stage::Probe | Stage::Recheck => self.raise_fence(cx),
             Stage::Fence(fence) => self.recovery().begin_round(Stage::Confirm(fence), cx),
@@ -368,6 +378,7 @@ impl Group {
         let fork = match () {
             () if state.hard.origin != self.hard.origin => None,
             () if self.has_forked_from(&history) => Some(Fork::Own),
+            () if from != cx.me && self.hearsay.is_disputed => Some(Fork::Reported),
             () => state.is_contradicted.then_some(Fork::Reported),
         };
         let Phase::Recovering(recovery) = &self.phase else { return };
@@ -382,6 +393,12 @@ impl Group {
             // What that peer has said of this disk may be true only of the other history.
             self.disk_loss.take_if(|loss| is_news && !loss.was_empty);
             return recovery.discard_answer_of(from, cx);
+        }
+        // This answer may turn out to be a former process's, or the recovery may start over.
+        let sender = self.hard.epochs.of(from);
+        self.take_others_hearsay(from, cx);
+        if self.hard.epochs.of(from) != sender || self.recovery().nonce != nonce {
+            return;
         }
         let (own, trust, recovery) = (self.hard, self.trust(), self.recovery());
         match recovery.respondents.map(|respondents| respondents[usize::from(from.replica)]) {

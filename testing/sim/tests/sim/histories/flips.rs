@@ -14,7 +14,7 @@ fn lose_a_flip(sound: u16) -> UncheckedCluster {
     write(&mut cluster, A, "sold", 1);
     cluster.loses = |message| matches!(message, Message::Routing(Routing::Gossip(_)));
     let order = MoveOrder { first: 0, last: SLOTS / 2 - 1, to: 1, bytes_per_s: u64::MAX };
-    cluster.replica(A).move_slots(order).unwrap();
+    cluster.replica(A).move_slots(order).expect("it leads");
     assert!((0..10_000).any(|_| {
         cluster.run(1);
         cluster.replica(leader).slot_map().range_of(0).owner == 1

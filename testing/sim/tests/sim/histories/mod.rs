@@ -1,6 +1,7 @@
 //! One shard has two histories: it was initialized again, went back to copies of its disks, or had too many old ones.
 
 mod flips;
+mod hearsay;
 mod ids;
 
 use skein_protocol::{Event, Finding, Message, NodeId, Role, Routing, Settings, Stored, Waiting};
@@ -232,9 +233,7 @@ fn lag_beside_an_abandoned_folder(is_replaced: bool) -> UncheckedCluster {
     cluster
 }
 
-/// Only copies of folders that are put back by hand lead here: `journal/bugs/abandoned-folder-stops-a-lagging-node.md`.
 #[test]
-#[should_panic(expected = "a sound process stops")]
 fn nor_does_it_stop_one_that_lags_behind_the_fork() {
     let mut cluster = lag_beside_an_abandoned_folder(false);
     cluster.run(5_000);
@@ -324,9 +323,7 @@ fn a_replica_that_lags_does_not_delay_the_start_after_a_power_cut() {
     assert!(cluster.set(B, &[0], "resold", 500));
 }
 
-/// Only copies of folders that are put back by hand lead here: `journal/bugs/abandoned-folder-spreads-its-replacements.md`.
 #[test]
-#[should_panic(expected = "a sound server is shut out")]
 fn nor_does_it_tell_such_a_replica_of_a_successor() {
     let mut cluster = lag_beside_an_abandoned_folder(true);
     cluster.isolated.insert(A);
