@@ -63,13 +63,8 @@ pub(super) struct Listeners {
 impl Listeners {
     /// In a rolling restart the client ports stay closed for now. A client that cannot connect turns to another node at once.
     pub fn open(own: &NodeConfig, is_rolling: bool) -> Result<Self, Error> {
-        let port = |setting, address: &Address| match is_rolling {
-            true => Reserved::new(setting, address).map(ClientPort::Closed),
-            false => listen(setting, address).map(ClientPort::Open),
-        };
-        let cluster = own.cluster_client().map(|address| port("cluster_port", &address)).transpose()?;
         Ok(Self {
-            clients: ClientPorts { plain: port("client", &own.client)?, cluster },
+            clients: ClientPorts::bind(own, is_rolling)?,
             peers: listen("peer", &own.peer)?,
             http: listen("http", &own.http)?,
         })
@@ -87,6 +82,15 @@ enum ClientPort {
 }
 
 impl ClientPorts {
+    pub fn bind(own: &NodeConfig, are_closed: bool) -> Result<Self, Error> {
+        let port = |setting, address: &Address| match are_closed {
+            true => Reserved::new(setting, address).map(ClientPort::Closed),
+            false => listen(setting, address).map(ClientPort::Open),
+        };
+        let cluster = own.cluster_client().map(|address| port("cluster_port", &address)).transpose()?;
+        Ok(Self { plain: port("client", &own.client)?, cluster })
+    }
+
     /// Opens them, if they are closed, once the replica has caught up, and accepts clients from then on.
     pub async fn serve(self, node: Arc<Observer>) {
         if matches!(self.plain, ClientPort::Closed(_)) {
