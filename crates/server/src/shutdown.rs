@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::{Notify, watch};
 
 use crate::error::Error;
 
@@ -14,6 +14,8 @@ pub(crate) struct Shutdown {
     is_draining: Arc<AtomicBool>,
     /// The node's shard is leaving the cluster, so its clients must go elsewhere.
     pub shard_leaves: Arc<Notify>,
+    /// A successor is about to take the node's place. That is called off if it falls silent.
+    is_giving_way: watch::Sender<bool>,
     /// An operator has asked for a restart.
     pub restart_asked: Arc<Notify>,
     results: UnboundedSender<Result<(), Error>>,
@@ -23,8 +25,8 @@ impl Shutdown {
     /// The receiver gets the result that the process should exit with.
     pub fn new() -> (Self, UnboundedReceiver<Result<(), Error>>) {
         let (results, receiver) = unbounded_channel();
-        let (is_draining, shard_leaves, restart_asked) = Default::default();
-        (Self { is_draining, shard_leaves, restart_asked, results }, receiver)
+        let (is_draining, shard_leaves, is_giving_way, restart_asked) = Default::default();
+        (Self { is_draining, shard_leaves, is_giving_way, restart_asked, results }, receiver)
     }
 
     /// Records that a graceful shutdown has begun.
@@ -34,6 +36,14 @@ impl Shutdown {
 
     pub fn is_draining(&self) -> bool {
         self.is_draining.load(Relaxed)
+    }
+
+    pub fn set_giving_way(&self, is_giving_way: bool) {
+        self.is_giving_way.send_if_modified(|old| std::mem::replace(old, is_giving_way) != is_giving_way);
+    }
+
+    pub async fn wait_until_giving_way_is(&self, wanted: bool) {
+        let _ = self.is_giving_way.subscribe().wait_for(|&it| it == wanted).await;
     }
 
     /// Makes [`run`](crate::run()) return `result`, unless it has returned already.

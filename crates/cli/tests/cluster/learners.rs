@@ -1,10 +1,13 @@
 //! Replacing a server that is alive: its successor copies as a learner, and is promoted afterwards.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{
     ClusterStatus, Config, Fault, LearnerState, LocalCluster, NodeReport, Ports, RemoteCluster, Spec,
     promote_learner,
@@ -97,6 +100,58 @@ fn under_load_leaders_are_killed_in_the_midst_of_handovers() {
         cluster.fault(Fault::Restart, &leader);
     }
     cluster.audit(load);
+}
+
+#[test]
+fn a_replaced_server_answers_every_write_of_clients_that_keep_coming_back() {
+    let mut cluster =
+        Cluster::start_like(Spec { delay: Some(Duration::from_millis(2)), ..Spec::default() }, 2);
+    cluster.add_learner("s0b");
+    let (key, address) = (cluster.key(1, "count"), cluster.node("s0b").client.clone());
+    let (answered, is_over) = (AtomicI64::new(0), AtomicBool::new(false));
+    let write = || -> std::io::Result<()> {
+        let mut connection = Connection::open(&address, TIMEOUT)?;
+        while !is_over.load(Relaxed) {
+            connection.send(&vec![format!("INCR {key}"); 40])?;
+            for _ in 0..40 {
+                answered.fetch_add(matches!(connection.receive()?, Reply::Integer(_)).into(), Relaxed);
+            }
+        }
+        Ok(())
+    };
+    let output = std::thread::scope(|scope| {
+        for _ in 0..12 {
+            scope.spawn(|| {
+                while write().is_err() && !is_over.load(Relaxed) {
+                    std::thread::sleep(Duration::from_millis(2));
+                }
+            });
+        }
+        let output = skein(cluster.local.dir(), "replace s0b").output();
+        is_over.store(true, Relaxed);
+        output.unwrap()
+    });
+    cluster.reopen();
+    assert!(output.status.success(), "{}", printed(&output));
+    assert_eq!(cluster.ask("s1a", &[format!("INCRBY {key} 0")]), Reply::Integer(answered.into_inner()));
+}
+
+#[test]
+fn a_server_takes_clients_again_if_its_successor_dies_before_it_takes_over() {
+    let mut cluster = Cluster::start(1);
+    let learner = cluster.add_learner("s0b");
+    let address = &cluster.local.config().learners[0].node.http;
+    let mut http = std::net::TcpStream::connect(address.to_connect()).unwrap();
+    write!(http, "POST /promote/{learner} HTTP/1.0\r\nHost: {address}\r\n\r\n").unwrap();
+    cluster.wait_until_logged("s0b", &["closes its client ports"]);
+    cluster.fault(Fault::Kill, &learner);
+    // On a busy machine the kill may come too late.
+    if !cluster.log(&learner).contains("taking over") {
+        cluster.wait_until_logged("s0b", &["takes clients again"]);
+        assert_eq!(cluster.ask("s0b", &["SET seat ada"]), ok());
+        let mut connection = cluster.connect("s0b");
+        (0..3).for_each(|_| assert_eq!(connection.call("ECHO open").unwrap(), text("open")));
+    }
 }
 
 #[test]

@@ -18,8 +18,8 @@ const GRACE_US: u64 = 500_000;
 const REFUSAL_MEMORY_US: u64 = 500_000;
 
 impl<H: Host> Clients<H> {
-    /// Called several times a second while the node is not ready. A node that is being replaced closes all connections.
-    pub fn on_not_ready(&mut self, is_draining: bool, now_us: u64) {
+    /// Called several times a second while the node is not ready.
+    pub fn on_not_ready(&mut self, now_us: u64) {
         let overdue = self.tickets.iter().filter(|(_, pending)| now_us > pending.arrived_us + MAX_WAIT_US);
         for id in overdue.map(|(_, pending)| pending.client).collect::<Vec<_>>() {
             if self.find(id).is_some_and(|client| !client.tokenless.could_be_repeated()) {
@@ -32,12 +32,9 @@ impl<H: Host> Clients<H> {
                 self.on_woken(self.clients[key].serial);
             }
             let client = &mut self.clients[key];
-            if is_draining
-                || client.refused_us.is_some_and(|refused_us| now_us < refused_us + REFUSAL_MEMORY_US)
-            {
+            if client.refused_us.is_some_and(|refused_us| now_us < refused_us + REFUSAL_MEMORY_US) {
                 let is_due = now_us >= *client.close_by_us.get_or_insert(now_us + GRACE_US);
-                // A node that is being replaced is about to stop, which would leave even more unanswered.
-                if is_due && (is_draining || client.tokenless.try_to_end(now_us)) {
+                if is_due && client.tokenless.try_to_end(now_us) {
                     client.end_input();
                 }
                 self.poll_soon(key);

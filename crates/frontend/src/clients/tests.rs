@@ -316,7 +316,7 @@ fn a_node_that_is_not_ready_hangs_up_only_where_no_write_can_be_repeated() {
         let mut frontend = clients();
         connect(&mut frontend, &input);
         assert_eq!(take_up(&mut frontend, 1).len(), 1);
-        frontend.on_not_ready(false, 3_600 * SECOND_US);
+        frontend.on_not_ready(3_600 * SECOND_US);
         assert_eq!(frontend.clients.contains(0), is_kept, "{input}");
     }
 }
@@ -335,7 +335,7 @@ fn a_write_that_was_answered_keeps_its_connection_until_its_pipeline_ends() {
         }
         frontend.clients[0].session.receive(b"GET k\r\n");
         assert_eq!(take_up(&mut frontend, 3).len(), 1);
-        frontend.on_not_ready(false, 3_600 * SECOND_US);
+        frontend.on_not_ready(3_600 * SECOND_US);
         assert_eq!(frontend.clients.contains(0), is_kept);
     }
 }
@@ -348,7 +348,7 @@ fn a_connection_that_the_node_has_stopped_reading_starts_no_write_without_a_toke
     frontend.clients[0].session.receive(b"SET k v\r\n");
     frontend.clients[0].close_by_us = Some(2);
     frontend.reply(read, Err(Refusal::Blocked), 2);
-    frontend.on_not_ready(false, 3);
+    frontend.on_not_ready(3);
     assert!(frontend.clients[0].input_ended && take_up(&mut frontend, 4).is_empty());
 }
 
@@ -359,7 +359,7 @@ fn a_connection_is_read_on_while_it_has_a_write_without_a_token() {
     let read = take_up(&mut frontend, 1)[0];
     frontend.clients[0].close_by_us = Some(2);
     frontend.reply(read, Err(Refusal::Blocked), 2);
-    frontend.on_not_ready(false, 3);
+    frontend.on_not_ready(3);
     assert!(!frontend.clients[0].input_ended);
 }
 

@@ -190,9 +190,14 @@ impl Frontends {
         self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Close(closing)));
     }
 
+    /// The node stays after all.
+    pub fn stop_closing(&self) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::StopClosing));
+    }
+
     /// Has the frontends disconnect the clients that would be better off on another node.
-    pub fn on_not_ready(&self, is_draining: bool) {
-        self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::NotReady { is_draining }));
+    pub fn on_not_ready(&self) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::NotReady));
     }
 
     /// Says which shards have [failed](skein_protocol::Replica::failed_shards).

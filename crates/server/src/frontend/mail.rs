@@ -33,10 +33,9 @@ pub(crate) enum FrontendMail {
     Slots(SlotMap),
     /// The node is stopping.
     Close(Closing),
+    StopClosing,
     /// The node is not ready for clients. This is repeated for as long as that lasts.
-    NotReady {
-        is_draining: bool,
-    },
+    NotReady,
     /// This is for its subscribers.
     Heard(skein_protocol::Heard),
 }

@@ -112,26 +112,34 @@ fn connect(node: &Node, frontend: &mut Clients, input: &str) -> TcpStream {
 fn a_node_that_stops_or_is_replaced_does_not_reset_a_connection_that_it_has_just_told_of_a_write() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
     let node = node(folder.path());
-    for is_replaced in [false, true] {
-        let mut frontend = node.clients(&poll);
-        let mut stream = connect(&node, &mut frontend, "SET k v\r\n");
-        let write = take_up(&mut frontend, 1)[0];
-        match is_replaced {
-            true => [1, SECOND_US].into_iter().for_each(|now_us| frontend.on_not_ready(true, now_us)),
-            false => frontend.close(Closing::WhenAnswered),
-        }
-        stream.write_all(b"SET k w\r\n").unwrap();
-        frontend.reply(write, COMMITTED, SECOND_US);
-        assert!(take_up(&mut frontend, SECOND_US).is_empty() && frontend.traffic().connections == 0);
+    let mut frontend = node.clients(&poll);
+    let mut stream = connect(&node, &mut frontend, "SET k v\r\n");
+    let write = take_up(&mut frontend, 1)[0];
+    frontend.close(Closing::WhenAnswered);
+    stream.write_all(b"SET k w\r\n").unwrap();
+    frontend.reply(write, COMMITTED, SECOND_US);
+    assert!(take_up(&mut frontend, SECOND_US).is_empty() && frontend.traffic().connections == 0);
 
-        // A library that fails to write gives up its connection, and resends all that it has not seen answered.
-        stream.write_all(b"SET k x\r\n").unwrap();
-        let mut replies = String::new();
-        stream.read_to_string(&mut replies).unwrap();
-        assert_eq!((replies.lines().count(), node.frontends.connections()), (1, 1));
-        take_up(&mut frontend, 2 * SECOND_US);
-        assert_eq!(node.frontends.connections(), 0);
-    }
+    // A library that fails to write gives up its connection, and resends all that it has not seen answered.
+    stream.write_all(b"SET k x\r\n").unwrap();
+    let mut replies = String::new();
+    stream.read_to_string(&mut replies).unwrap();
+    assert_eq!((replies.lines().count(), node.frontends.connections()), (1, 1));
+    take_up(&mut frontend, 2 * SECOND_US);
+    assert_eq!(node.frontends.connections(), 0);
+}
+
+#[test]
+fn a_connection_whose_handshake_ends_while_the_last_answers_are_awaited_starts_no_write() {
+    let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+    let node = node(folder.path());
+    let mut frontend = node.clients(&poll);
+    frontend.close(Closing::WhenAnswered);
+    let _late = connect(&node, &mut frontend, "LPOP jobs\r\n");
+    assert!(take_up(&mut frontend, 1).is_empty() && node.frontends.connections() == 0);
+    frontend.stop_closing();
+    let _welcome = connect(&node, &mut frontend, "LPOP jobs\r\n");
+    assert_eq!(take_up(&mut frontend, 2).len(), 1);
 }
 
 #[test]

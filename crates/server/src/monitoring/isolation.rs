@@ -45,7 +45,7 @@ async fn send_clients_away(node: &Observer) -> ! {
     loop {
         sleep(DISCONNECT_EVERY).await;
         if node.stats.isolated_from.lock().is_some() {
-            node.frontends.on_not_ready(false);
+            node.frontends.on_not_ready();
         }
     }
 }

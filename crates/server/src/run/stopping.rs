@@ -3,7 +3,11 @@
 //! A leader first transfers its leadership, and keeps serving as a follower. Then the node closes each client
 //! connection when it is idle. After a grace period it stops reading from the others, and closes them once they have
 //! their replies. So every request that was read is answered, unless a shard is down.
+//!
+//! Every planned end closes its clients in this way: a signal, a restart, a replacement, and the removal of the node's shard. A node
+//! that its peers have shut out, or that cannot trust its data, has no answers to give, and ends at once.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
@@ -15,6 +19,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::ports::ClientPorts;
 use crate::error::Error;
 use crate::frontend::Closing;
 use crate::monitoring::Observer;
@@ -31,14 +36,20 @@ const DEPOSIT: Duration = Duration::from_secs(2);
 const GRACE: Duration = Duration::from_secs(1);
 const LAST_ANSWERS: Duration = Duration::from_secs(2);
 
+/// A successor takes over after `drain_us`, and most of that is left for the last answers.
+const GRACE_IF_REPLACED: Duration = Duration::from_millis(500);
+
 /// Waits for a signal or a request to restart, and then ends the node. `accepting` is the task that accepts clients.
-pub(super) async fn on_signal(node: Arc<Observer>, mut signals: [Signal; 2], accepting: JoinHandle<()>) {
+pub(super) async fn on_signal(node: Arc<Observer>, mut signals: [Signal; 2], mut accepting: JoinHandle<()>) {
     let leaving = async {
-        node.shutdown.shard_leaves.notified().await;
+        tokio::select! {
+            () = node.shutdown.shard_leaves.notified() => {}
+            never = give_way_to_successors(&node, &mut accepting) => match never {},
+        }
         tracing::info!("its shard is leaving the cluster, so it closes its client ports");
         node.shutdown.begin_draining();
         sleep(NOTICE).await;
-        close_clients(&node, &accepting).await;
+        close_clients(&node, &accepting, GRACE).await;
         node.stats.has_closed_clients.store(true, Relaxed);
         std::future::pending().await
     };
@@ -54,6 +65,29 @@ pub(super) async fn on_signal(node: Arc<Observer>, mut signals: [Signal; 2], acc
         tracing::warn!("no peer has said that it keeps the seal, so the next start may need an operator");
     }
     node.shutdown.end(result);
+}
+
+/// Closes the clients whenever a successor is about to take over, and takes clients again if that does not happen.
+async fn give_way_to_successors(node: &Arc<Observer>, accepting: &mut JoinHandle<()>) -> Infallible {
+    loop {
+        node.shutdown.wait_until_giving_way_is(true).await;
+        tracing::info!("a successor is about to take over, so it closes its client ports");
+        sleep(handover_time(node)).await;
+        close_clients(node, accepting, GRACE_IF_REPLACED).await;
+        _ = (&mut *accepting).await;
+        let ports = loop {
+            let ports = ClientPorts::bind(node.membership.own(), true);
+            node.shutdown.wait_until_giving_way_is(false).await;
+            match ports {
+                Ok(ports) => break ports,
+                Err(error) => tracing::warn!("{error}"),
+            }
+            sleep(Duration::from_secs(1)).await;
+        };
+        tracing::info!("its successor has fallen silent, so it takes clients again");
+        node.frontends.stop_closing();
+        *accepting = tokio::spawn(ports.serve(node.clone()));
+    }
 }
 
 /// The machine may be about to reboot, which would erase the seal.
@@ -103,19 +137,24 @@ fn ignore_other_signals() -> std::io::Result<()> {
 async fn wind_down(node: &Observer, accepting: JoinHandle<()>) {
     tracing::info!("stopping");
     node.shutdown.begin_draining();
-    let leads = node.stats.leads.load(Relaxed);
+    let handover = handover_time(node);
     node.event_loop.post(Mail::Leave);
-    if leads && node.membership.config.replicas() > 1 {
-        sleep(HANDOVER + Duration::from_micros(4 * node.stats.round_trip_us())).await;
-    }
-    // Keep accepting until here, because clients may not have learned of the new leader before.
-    close_clients(node, &accepting).await;
+    sleep(handover).await;
+    close_clients(node, &accepting, GRACE).await;
 }
 
-async fn close_clients(node: &Observer, accepting: &JoinHandle<()>) {
+/// For how long the node still accepts clients, because they may not have learned of the new leader before.
+fn handover_time(node: &Observer) -> Duration {
+    match node.stats.leads.load(Relaxed) && node.membership.config.replicas() > 1 {
+        true => HANDOVER + Duration::from_micros(4 * node.stats.round_trip_us()),
+        false => Duration::ZERO,
+    }
+}
+
+async fn close_clients(node: &Observer, accepting: &JoinHandle<()>, grace: Duration) {
     accepting.abort();
     let connections = || node.frontends.connections();
-    for (closing, timeout) in [(Closing::WhenIdle, GRACE), (Closing::WhenAnswered, LAST_ANSWERS)] {
+    for (closing, timeout) in [(Closing::WhenIdle, grace), (Closing::WhenAnswered, LAST_ANSWERS)] {
         node.frontends.close(closing);
         let deadline = Instant::now() + timeout;
         while connections() > 0 && Instant::now() < deadline {

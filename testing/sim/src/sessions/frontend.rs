@@ -169,7 +169,7 @@ impl Frontend {
             clients.on_leaders_found();
         }
         if clients.host().status.is_cut_off {
-            clients.on_not_ready(false, now_us);
+            clients.on_not_ready(now_us);
         }
     }
 }

@@ -1,0 +1,28 @@
+# The planned replacement of a live server lost popped elements
+
+Status: fixed. Found by a model testing queues during operations. 0.2.0 has it too.
+
+## How it showed
+
+Workers popped through one node, and connected to it again whenever they were disconnected. `skein replace` of that node popped elements that no worker got, in 12 of 18 replacements with pipelines of 10. Stops lost none.
+
+## Cause
+
+A replaced server had a way of closing clients of its own. It closed the connections that it had, and went on accepting. Each new one started writes without a token, and those in flight when the successor took over were applied and never answered.
+
+## Fix
+
+That way is gone. A replacement closes clients as a signal, a restart and the removal of a shard do, in `run/stopping.rs`: first the ports, then idle connections, then the input of the rest. If the successor falls silent before it takes over, the ports open again.
+
+That shared way had a gap too: a connection whose handshake ended after the last step could still start writes. It is now closed unread.
+
+The other ends are not planned. A node that is shut out by its peers, as after `replace --now`, can get no answers, and one that finds its data wrong must give none. They end at once, like a crash.
+
+## Test
+
+`a_replaced_server_answers_every_write_of_clients_that_keep_coming_back` and `a_server_takes_clients_again_if_its_successor_dies_before_it_takes_over` in the cluster tests, and
+`a_connection_whose_handshake_ends_while_the_last_answers_are_awaited_starts_no_write` in `skein-server`.
+
+## Cost
+
+The old server refuses connections for its last 2 s, even if it is its shard's only replica. The successor still takes over after a fixed time, so a write that takes over 1.4 s then, as when its shard is down, stays unanswered. A stop allows 2 s.
