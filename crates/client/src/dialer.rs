@@ -49,11 +49,17 @@ pub(crate) struct Dialer {
     pub credentials: Option<Credentials>,
     /// The cluster's id. A node of release 0.2 names none.
     cluster: Arc<Mutex<Option<String>>>,
+    /// No cluster but this one is ever adopted.
+    only: Option<Arc<str>>,
 }
 
 impl Dialer {
-    pub fn new(credentials: Option<Credentials>) -> Self {
-        Self { credentials, cluster: Arc::default() }
+    pub fn new(credentials: Option<Credentials>, only: Option<&str>) -> Self {
+        Self { credentials, cluster: Arc::default(), only: only.map(Into::into) }
+    }
+
+    pub fn may_adopt(&self, node: &NodeStatus) -> bool {
+        self.only.as_deref().zip(node.cluster.as_deref()).is_none_or(|(only, named)| only == named)
     }
 
     /// From now on the cluster is that of this node.
@@ -83,6 +89,6 @@ impl Dialer {
             None => Connection::open_as(address, self.credentials.as_ref()).await.ok()?,
         };
         let status = NodeStatus::ask(&mut connection).await.ok()?;
-        Some((connection, status))
+        self.may_adopt(&status).then_some((connection, status))
     }
 }

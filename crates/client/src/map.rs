@@ -57,13 +57,29 @@ impl ClusterMap {
         seeds: impl IntoIterator<Item = impl AsRef<str>>,
         credentials: Option<&Credentials>,
     ) -> Result<Self, Error> {
+        Self::fetch_by(seeds, Dialer::new(credentials.cloned(), None)).await
+    }
+
+    /// As [`fetch_as`](Self::fetch_as), for the cluster with this id alone. Its clients do not follow one that is rebuilt in its place.
+    pub async fn fetch_of(
+        cluster: &str,
+        seeds: impl IntoIterator<Item = impl AsRef<str>>,
+        credentials: Option<&Credentials>,
+    ) -> Result<Self, Error> {
+        Self::fetch_by(seeds, Dialer::new(credentials.cloned(), Some(cluster))).await
+    }
+
+    async fn fetch_by(
+        seeds: impl IntoIterator<Item = impl AsRef<str>>,
+        dialer: Dialer,
+    ) -> Result<Self, Error> {
         let unreached = |address: &str, kind: io::ErrorKind| Error::Connection {
             address: address.to_owned(),
             source: kind.into(),
         };
         let mut failure = unreached("an empty list of nodes", io::ErrorKind::InvalidInput);
         for seed in seeds {
-            match tokio::time::timeout(SEED_TIMEOUT, Self::fetch_from(seed.as_ref(), credentials)).await {
+            match tokio::time::timeout(SEED_TIMEOUT, Self::fetch_from(seed.as_ref(), dialer.clone())).await {
                 Ok(Ok(map)) => return Ok(map),
                 Ok(Err(error)) => failure = error,
                 Err(_) => failure = unreached(seed.as_ref(), io::ErrorKind::TimedOut),
@@ -72,12 +88,15 @@ impl ClusterMap {
         Err(failure)
     }
 
-    async fn fetch_from(seed: &str, credentials: Option<&Credentials>) -> Result<Self, Error> {
-        let mut connection = Connection::open_as(seed, credentials).await?;
+    async fn fetch_from(seed: &str, dialer: Dialer) -> Result<Self, Error> {
+        let mut connection = Connection::open_as(seed, dialer.credentials.as_ref()).await?;
         let (listing, status) =
             (Listing::ask(&mut connection).await?, NodeStatus::ask(&mut connection).await?);
-        let (contacts, dialer, mut task) =
-            (Arc::<Contacts>::default(), Dialer::new(credentials.cloned()), JoinSet::new());
+        if !dialer.may_adopt(&status) {
+            let source = io::Error::other("it is a node of another cluster");
+            return Err(Error::Connection { address: seed.to_owned(), source });
+        }
+        let (contacts, mut task) = (Arc::<Contacts>::default(), JoinSet::new());
         dialer.adopt(&status);
         task.spawn(contacts.clone().keep_in_touch(connection, status.replicas, dialer.clone()));
         let map = Self {
