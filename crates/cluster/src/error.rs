@@ -71,6 +71,10 @@ pub enum Error {
         "{node} is being replaced by {learner} already; finish that with `skein replace {node}`, or add --cancel"
     )]
     HasLearner { node: String, learner: String },
+    #[error("another cluster answers at {0}; check --dir, or stop that cluster")]
+    OtherCluster(Address),
+    #[error(transparent)]
+    Client(#[from] skein_client::Error),
     #[error("{0} is no longer a learner: another command has promoted or cancelled it")]
     NoLearner(String),
     #[error("{node} must answer, and does not ({problem}); start it, and try again")]

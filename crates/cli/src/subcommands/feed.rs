@@ -56,7 +56,8 @@ pub(super) fn with_source<T>(
     work: impl AsyncFnOnce(Source) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let source = Source::at(cluster.config.nodes().map(|(_, node)| &node.http), cluster.credentials.clone());
+    let seeds = cluster.config.nodes().map(|(_, node)| &node.http);
+    let source = Source::of(cluster.config.cluster.0, seeds, cluster.credentials.clone());
     let result = runtime.block_on(async { work(source.await?).await });
     // Dropping it would wait for name lookups, which have no timeout.
     runtime.shutdown_background();

@@ -147,8 +147,12 @@ impl Known {
 
 impl Nodes {
     /// Finds the cluster by the first of `seeds` that answers.
-    pub async fn find(seeds: Vec<Seed>, credentials: Option<Credentials>) -> Result<Arc<Self>, FeedError> {
-        let requests = seeds.iter().map(|seed| seed.clone().ask(credentials.clone(), None)).collect();
+    pub async fn find(
+        seeds: Vec<Seed>,
+        credentials: Option<Credentials>,
+        cluster: Option<u64>,
+    ) -> Result<Arc<Self>, FeedError> {
+        let requests = seeds.iter().map(|seed| seed.clone().ask(credentials.clone(), cluster)).collect();
         let (Directory { cluster, owners, .. }, roll) =
             match first_success(requests, START_TIMEOUT, |miss| matches!(miss, Miss::Fatal(_))).await {
                 Ok(answer) => answer,

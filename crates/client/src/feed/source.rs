@@ -31,7 +31,8 @@ impl Source {
         seeds: impl IntoIterator<Item = impl ToString>,
         credentials: Option<Credentials>,
     ) -> Result<Self, FeedError> {
-        Self::find(seeds.into_iter().map(|seed| Seed::Client(seed.to_string())).collect(), credentials).await
+        Self::find(seeds.into_iter().map(|seed| Seed::Client(seed.to_string())).collect(), credentials, None)
+            .await
     }
 
     /// The same by HTTP ports.
@@ -39,11 +40,26 @@ impl Source {
         seeds: impl IntoIterator<Item = impl ToString>,
         credentials: Option<Credentials>,
     ) -> Result<Self, FeedError> {
-        Self::find(seeds.into_iter().map(|seed| Seed::Http(seed.to_string())).collect(), credentials).await
+        Self::find(seeds.into_iter().map(|seed| Seed::Http(seed.to_string())).collect(), credentials, None)
+            .await
     }
 
-    async fn find(seeds: Vec<Seed>, credentials: Option<Credentials>) -> Result<Self, FeedError> {
-        Ok(Self { nodes: Nodes::find(seeds, credentials).await?, name: UNNAMED.into() })
+    /// As [`at`](Self::at), for the cluster with this id alone.
+    pub async fn of(
+        cluster: u64,
+        seeds: impl IntoIterator<Item = impl ToString>,
+        credentials: Option<Credentials>,
+    ) -> Result<Self, FeedError> {
+        let seeds = seeds.into_iter().map(|seed| Seed::Http(seed.to_string()));
+        Self::find(seeds.collect(), credentials, Some(cluster)).await
+    }
+
+    async fn find(
+        seeds: Vec<Seed>,
+        credentials: Option<Credentials>,
+        cluster: Option<u64>,
+    ) -> Result<Self, FeedError> {
+        Ok(Self { nodes: Nodes::find(seeds, credentials, cluster).await?, name: UNNAMED.into() })
     }
 
     /// The HTTP addresses of the cluster's present servers.

@@ -68,10 +68,12 @@ impl RemoteCluster {
         path: &str,
         label: impl Fn(&str, ShardId, A) -> T,
     ) -> Result<Answers<T>, Error> {
+        let [_, strangers] = self.own_nodes_and_strangers()?;
         let bodies = self.ask_all(path, TIMEOUT)?;
         let mut answers = Answers { found: Vec::new(), silent: Vec::new() };
         for ((place, node), body) in self.config.nodes().zip(bodies) {
             match body.map(|body| serde_json::from_slice::<Vec<A>>(&body)) {
+                _ if strangers.contains(&node) => answers.silent.push(node.id.clone()),
                 Ok(Ok(items)) => {
                     answers.found.extend(items.into_iter().map(|it| label(&node.id, place.shard, it)))
                 }

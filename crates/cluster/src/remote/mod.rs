@@ -14,6 +14,7 @@ mod resizing;
 pub mod resp;
 mod shards;
 mod status;
+mod strangers;
 mod turn;
 mod usage;
 
@@ -82,7 +83,12 @@ impl RemoteCluster {
 
     /// The config that a node runs with. This needs no client connection, which an overloaded node may hold back.
     pub fn config_of(&self, node: &NodeConfig, timeout: Duration) -> Result<Config, Error> {
-        parse_config(&self.call(node, Method::GET, "/config", timeout)?, &node.http)
+        let config = parse_config(&self.call(node, Method::GET, "/config", timeout)?, &node.http)?;
+        if config.cluster == self.config.cluster {
+            Ok(config)
+        } else {
+            Err(Error::OtherCluster(node.client.clone()))
+        }
     }
 
     /// The same for several nodes at once, unless they are slow.

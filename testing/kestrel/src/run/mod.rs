@@ -13,7 +13,6 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Instant;
 
-use skein_client::ClusterMap;
 use skein_cluster::Target;
 
 use self::faults::FaultInjector;
@@ -39,8 +38,7 @@ pub fn bench(
 ) -> Result<Option<Report>, Error> {
     plan.validate()?;
     let (cluster, injector) = (target.remote(), injector(target, plan.fault)?);
-    let seeds = cluster.config.nodes().map(|(_, node)| node.client.to_string());
-    let map = block_on(async { Ok(ClusterMap::fetch_as(seeds, cluster.credentials.as_ref()).await?) })?;
+    let map = block_on(async { Ok(cluster.fetch_map().await?) })?;
     let workers = Workers::meet(team, plan, Layout::of(&map))?;
     let (worker, leads) = (workers.worker, workers.leads());
     let railway = Arc::new(Railway::lay_out(plan.clone(), workers.layout.clone(), workers.run)?);

@@ -64,8 +64,7 @@ pub fn run(target: &Target, plan: &Plan, tell: ProgressSink) -> Result<Report, E
 
 /// For a workload that puts keys on every shard.
 pub(crate) fn fetch_map(cluster: &RemoteCluster) -> Result<ClusterMap, Error> {
-    let seeds = cluster.config.nodes().map(|(_, node)| node.client.to_string());
-    let map = block_on(async { Ok(ClusterMap::fetch_as(seeds, cluster.credentials.as_ref()).await?) })?;
+    let map = block_on(async { Ok(cluster.fetch_map().await?) })?;
     match (0..map.shards()).find(|&shard| !map.has_slots(shard)) {
         Some(shard) => Err(Error::Plan(format!(
             "this workload puts keys on every shard, and shard {shard} has no slots; give it some with `skein move`"
