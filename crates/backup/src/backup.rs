@@ -85,7 +85,7 @@ impl Backup {
     /// Finds the cluster.
     pub async fn new(cluster: &RemoteCluster, place: Place, progress: Progress) -> Result<Self> {
         let seeds = cluster.config.nodes().map(|(_, node)| &node.http);
-        let source = Source::at(seeds, cluster.credentials.clone()).await?;
+        let source = Source::of(cluster.config.cluster.0, seeds, cluster.credentials.clone()).await?;
         Ok(Self { nodes: Nodes::new(cluster), source, place, progress, open_for_ms: 0 })
     }
 

@@ -23,11 +23,16 @@ impl ForceApply {
         match fs::read_to_string(path) {
             Ok(text) => {
                 tracing::warn!("will not stop at a verdict mismatch that {} names", path.display());
-                Ok(Self(text.split_whitespace().map(String::from).collect()))
+                Ok(Self::parse(&text))
             }
             Err(cause) if cause.kind() == NotFound => Ok(Self::default()),
             Err(cause) => Err(cause),
         }
+    }
+
+    /// An editor may have put a byte order mark first.
+    fn parse(text: &str) -> Self {
+        Self(text.replace('\u{feff}', " ").split_whitespace().map(String::from).collect())
     }
 
     /// Whether it turns the check off.
@@ -84,4 +89,10 @@ fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
         proposed.destinations,
         keys.join(", ")
     )
+}
+
+#[test]
+fn a_byte_order_mark_hides_no_word() {
+    let file = ForceApply::parse("\u{feff}all\r\n\u{feff}skip:7 \r\n");
+    assert!(file.covers_all() && file.skipped().eq(["7"]));
 }
