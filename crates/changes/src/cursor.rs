@@ -143,6 +143,8 @@ impl FromStr for Cursor {
     type Err = BadCursor;
 
     fn from_str(text: &str) -> Result<Self, BadCursor> {
+        // A reader keeps it in a file, which an editor may have saved.
+        let text = text.trim_matches(|c: char| c.is_whitespace() || c == '\u{feff}');
         let bytes =
             BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(PREFIX).ok_or(BadCursor)?).or(Err(BadCursor))?;
         let (encoded, _) =

@@ -19,7 +19,7 @@ mod target;
 mod time;
 
 use anyhow::{Context, Result};
-use skein_client::Credentials;
+use skein_client::ClusterMap;
 
 pub use crate::options::{Existing, Options, Skip};
 pub use crate::progress::{Progress, Stage};
@@ -28,18 +28,20 @@ pub use crate::source::{ServerOptions, Source};
 use crate::staging::Intake;
 use crate::target::{Cluster, Loader};
 
-/// Imports `source` into the cluster that has these client addresses. It can be run again after any error.
+/// Imports `source` into the cluster that `fetch_map` finds. It can be run again after any error.
 pub fn import(
     source: &Source,
-    seeds: &[String],
-    credentials: Option<&Credentials>,
+    fetch_map: impl AsyncFn() -> Result<ClusterMap>,
     options: &Options,
     progress: &dyn Progress,
 ) -> Result<Summary> {
     const UNTOUCHED: &str = "nothing was written";
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let connect =
-        || runtime.block_on(Cluster::connect(seeds, credentials, options.timeout)).context(UNTOUCHED);
+    let connect = || {
+        runtime
+            .block_on(async { Cluster::connect(fetch_map().await?, options.timeout).await })
+            .context(UNTOUCHED)
+    };
     let clock = connect()?.clock;
 
     let mut intake = Intake::new(options, clock, progress).context(UNTOUCHED)?;

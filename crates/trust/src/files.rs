@@ -20,8 +20,14 @@ pub(crate) fn of_spare(host: &str) -> String {
     format!("spare-{}.pem", host.to_ascii_lowercase())
 }
 
+/// It leaves out the byte order mark that some editors add.
 pub(crate) fn read(path: &Path) -> Result<String, Error> {
-    fs::read_to_string(path).map_err(|cause| Error::File { action: "read", path: path.to_owned(), cause })
+    let text = fs::read_to_string(path).map_err(|cause| Error::File {
+        action: "read",
+        path: path.to_owned(),
+        cause,
+    })?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 /// A file that does not exist counts as empty.
@@ -56,4 +62,11 @@ pub fn write(path: &Path, text: &str) -> Result<(), Error> {
 /// For `map_err`. The parser's own error is dropped, since it would quote the file.
 pub(crate) fn malformed<E>(path: &Path, expected: &'static str) -> impl FnOnce(E) -> Error {
     move |_| Error::Malformed { path: path.to_owned(), expected }
+}
+
+#[test]
+fn a_byte_order_mark_is_no_part_of_a_file() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, "\u{feff}# revoked").unwrap();
+    assert_eq!(read(file.path()).unwrap(), "# revoked");
 }

@@ -72,11 +72,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let options = Options { database, skip, existing, rate, timeout, temp_dir };
 
     let target = args.target.find()?;
-    let cluster = target.remote();
-    let seeds: Vec<_> = cluster.config.nodes().map(|(_, node)| node.client.to_string()).collect();
+    let fetch_map = async || Ok(target.remote().fetch_map().await?);
     let display =
         Display { bar: ProgressBar::hidden().into(), stage: Stage::ReadingFile.into(), lines: 0.into() };
-    let summary = skein_import::import(&source, &seeds, cluster.credentials.as_ref(), &options, &display);
+    let summary = skein_import::import(&source, fetch_map, &options, &display);
     display.bar.borrow().finish_and_clear();
     say!("{}", summary?);
     Ok(())

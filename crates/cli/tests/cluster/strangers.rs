@@ -8,7 +8,7 @@ use std::time::Duration;
 use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Fault, LocalCluster, Role, Spec};
 
-use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, ok, script, text};
+use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, fails_saying, ok, printed, script, skein, text};
 
 #[test]
 fn a_node_of_another_cluster_is_turned_away() {
@@ -42,6 +42,39 @@ fn a_node_of_another_cluster_is_turned_away() {
     drop(guard);
     cluster.fault(Fault::Restart, "s0c");
     assert_eq!(cluster.ask("s0c", &["GET secret"]), text(2));
+}
+
+#[test]
+fn tools_leave_alone_another_cluster_that_has_their_folders_addresses() {
+    let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 2);
+    assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());
+    let mut config = cluster.local.config().clone();
+    config.cluster.0 ^= 1;
+    (0..)
+        .zip(&cluster.local.config().shards)
+        .for_each(|(id, shard)| config.name_founders(id, &shard.founders));
+    let (dir, file) = (cluster.scratch.path().join("stopped"), cluster.scratch.path().join("keys.jsonl"));
+    fs::create_dir(&dir).unwrap();
+    fs::write(dir.join("cluster.toml"), toml::to_string(&config).unwrap()).unwrap();
+    fs::write(&file, r#"{"key": "seat", "type": "string", "value": "bob"}"#).unwrap();
+
+    fails_saying(skein(&dir, "import --replace").arg(&file), "another cluster");
+    for command in ["hot", "stuck", "bench", "feed"] {
+        fails_saying(&mut skein(&dir, command), "another cluster");
+    }
+    for command in [
+        "bench transfers",
+        "bench event",
+        "export",
+        "move --slots 0-9 --to 1",
+        "remove-shard 1",
+        "upgrade --finalize",
+    ] {
+        let output = skein(&dir, command).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{command}: {}", printed(&output));
+    }
+    assert_eq!(cluster.ask("s0a", &["KEYS *"]), Reply::Array(vec![text("seat")]));
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ada"));
 }
 
 #[test]

@@ -239,6 +239,10 @@ fn a_cursor_that_cannot_be_resumed_is_an_error() {
         cluster.ask("s0a", &["SET seat ann"]) == ok() && recorded_files(&cluster) == 0
     });
     fails_saying(&mut from(&cluster, &cursor), "shard 0 no longer has all changes");
+    fails_saying(
+        &mut from(&cluster, &format!("\u{feff}{cursor}\t\r\n")),
+        "shard 0 no longer has all changes",
+    );
     for garbled in [&cursor[..cursor.len() - 2], "now", ""] {
         fails_saying(&mut from(&cluster, garbled), "not a cursor");
     }

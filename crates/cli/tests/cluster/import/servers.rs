@@ -137,6 +137,24 @@ fn a_redis_cluster_is_copied_whole_or_not_at_all() {
 }
 
 #[test]
+fn a_master_that_its_peers_have_given_up_is_not_copied() {
+    let start = || Redis::start_with(&["--cluster-enabled", "yes"]);
+    let (Some(deposed), Some(peer)) = (start(), start()) else { return };
+    let (cluster, mut one, mut other) = (Cluster::start(1), deposed.connect(), peer.connect());
+    assert_eq!(ask(&mut one, "CLUSTER ADDSLOTSRANGE 0 8191"), ok());
+    assert_eq!(ask(&mut other, "CLUSTER ADDSLOTSRANGE 8192 16383"), ok());
+    ask(&mut one, &format!("CLUSTER MEET 127.0.0.1 {} {}", peer.address.port, peer.address.port + 1));
+    for master in [&mut one, &mut other] {
+        eventually("the cluster to form", || {
+            words(ask(master, "CLUSTER INFO"))[0].contains("cluster_state:ok")
+        });
+    }
+    let id = words(ask(&mut one, "CLUSTER MYID")).remove(0);
+    assert_eq!(ask(&mut other, &format!("CLUSTER FORGET {id}")), ok());
+    fails_saying(&mut import(&cluster, url(&deposed.address)), "for the working master of its slots");
+}
+
+#[test]
 fn one_locked_skein_is_copied_to_another() {
     let Some(redis) = filled_redis(&[], 7_000) else { return };
     let [old, new] =
