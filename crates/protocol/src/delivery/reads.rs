@@ -197,7 +197,7 @@ impl Scheduler {
             }
             for (id, part, _) in reads {
                 self.reads.waiting_count -= 1;
-                self.evaluate(id, part, store, env);
+                self.fetching_for(id, store, env, |it, env| it.evaluate(id, part, store, env));
             }
         }
     }
@@ -254,6 +254,15 @@ impl Scheduler {
             notice.into_iter().for_each(|notice| env.cx.send(id.delegate, notice));
             self.reads.answer_once_committed(id, Verdict::Moved, 0, env);
             return None;
+        }
+        if let Some((verdict, needs)) = self.missed_entries.answer(part, env.cx) {
+            let bytes = verdict.size_bytes() as u64;
+            if bytes > self.allowance(env) {
+                self.defer_read(id, part.clone(), env);
+                return None;
+            }
+            self.throttle.charge(bytes, env.cx);
+            return Some(Evaluated { id, verdict, bytes, needs, is_settled: false });
         }
         let window = self.timekeeper.window(env.cx);
         let budget = env.cx.settings.limits.budget(self.allowance(env));

@@ -2,7 +2,7 @@
 
 use skein_protocol::{Settings, Timing};
 
-use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, node, settings};
 
 const FOR_GOOD_US: u64 = 60_000 * DELAY_US;
 
@@ -21,11 +21,11 @@ fn a_deposed_leader_that_ignores_a_part_undoes_nothing() -> TestResult {
     let mut cluster = TestCluster::new(Settings { timing, ..settings(2) })?;
     let (deposed, delegate) = (node("s0a")?, node("s1a")?);
     cluster.call("s1a", "add n0 1, add n1 1")?;
-    cluster.run(10 * DELAY_US)?;
+    cluster.run(100 * DELAY_US)?;
 
     separate(&mut cluster, &["s0a"], &["s0b", "s0c", "s1b", "s1c"])?;
-    let arrival_us = cluster.world.now_us() + 6_000 * DELAY_US;
-    cluster.world.hold_bulk(delegate, deposed, 6_000 * DELAY_US);
+    let arrival_us = cluster.world.now_us() + 2_700 * DELAY_US;
+    cluster.world.hold_bulk(delegate, deposed, 2_700 * DELAY_US);
     cluster.world.cut(delegate, deposed, 2_000 * DELAY_US);
     cluster.call("s1a", &format!("add n0 1, add n1 1, set bulk0 {}", "x".repeat(10_000)))?;
 
@@ -52,18 +52,10 @@ fn a_deposed_leader_that_ignores_a_part_undoes_nothing() -> TestResult {
             cluster.world.leave(leader);
         }
     }
-    for l in &cluster.lines {
-        if l.node == deposed {
-            eprintln!("{l:?}");
-        }
-    }
     assert_eq!(cluster.world.leader(1), Some(delegate));
     assert!(cluster.lines.iter().any(|line| line.node == deposed && line.text == "(LatePartIgnored)"));
 
     cluster.world.heal();
     cluster.run(2_000 * DELAY_US)?;
-    let reads = [cluster.ask("s1a", "add n0 0")?, cluster.ask("s1a", "add n1 0")?];
-    cluster.run(1_000 * DELAY_US)?;
-    let counts = reads.map(|ticket| cluster.number(ticket));
-    ensure(counts == [Some(2); 2], counts)
+    cluster.call("s1a", "require n0 = 2, require n1 = 2").map(drop)
 }
