@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use skein_client::{Client, ClusterMap, Command, Credentials, Error, Outcome, Reply, Transaction};
+use skein_client::{Client, ClusterMap, Command, Error, Outcome, Reply, Transaction};
 
 use crate::replies::strings;
 use crate::time::Clock;
@@ -15,12 +15,8 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    pub async fn connect(
-        seeds: &[String],
-        credentials: Option<&Credentials>,
-        timeout: Duration,
-    ) -> Result<Self> {
-        let client = Client::new(ClusterMap::fetch_as(seeds, credentials).await?);
+    pub async fn connect(map: ClusterMap, timeout: Duration) -> Result<Self> {
+        let client = Client::new(map);
         let cluster = Self { client, timeout, clock: Clock::starting_at(0) };
         let time = strings(cluster.read(Command::new("TIME")).await?)?;
         let time: Vec<_> = time.iter().filter_map(|part| skein_data::parse_integer(part)).collect();
