@@ -15,7 +15,7 @@ Each `TTL` falls from 2 to 1 a millisecond after every attempt, so [no shard can
 A lifetime may count from any time since its request came, and that of a plain `SET … PX` counts from its proposal. So after an outdated attempt, [the delegate](../../crates/protocol/src/delegate/outdated.rs) takes that millisecond off all the block's lifetimes.
 It has passed by then, so no key ends early. Both `TTL`s are then 1 for a whole second.
 
-That cannot be done if a lifetime would be over, if `EXPIRE … GT` or `LT` compares it with another, or for a script, which has been shown the first `TTL`. Such a request gets an error after six outdated attempts.
+That cannot be done if a lifetime would be over, if `EXPIRE … GT` or `LT` compares it with another, or for a script, which has been shown the first `TTL`. Such a request gets an error after six outdated attempts. So does a block with a procedure, such as `LMOVE` or `MSETNX`. The manual went on promising a refusal, until a model testing lifetimes noticed.
 
 ## Test
 

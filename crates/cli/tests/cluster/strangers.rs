@@ -59,7 +59,9 @@ fn tools_leave_alone_another_cluster_that_has_their_folders_addresses() {
     fs::write(&file, r#"{"key": "seat", "type": "string", "value": "bob"}"#).unwrap();
 
     fails_saying(skein(&dir, "import --replace").arg(&file), "another cluster");
-    for command in ["hot", "stuck", "bench", "bench --workload random", "bench --event outbox", "feed"] {
+    for command in
+        ["hot", "stuck", "bench --rate 10", "bench --workload random", "bench --event outbox", "feed"]
+    {
         fails_saying(&mut skein(&dir, command), "another cluster");
     }
     for command in ["export", "move --slots 0-9 --to 1", "remove-shard 1", "upgrade --finalize"] {
