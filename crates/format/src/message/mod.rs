@@ -115,7 +115,9 @@ impl Message {
             Self::Evidence(Evidence::Outcome(..) | Evidence::Fate(..))
             | Self::Notice(Notice::Outdated(_) | Notice::Moved(..)) => "outcome",
             Self::Request(Request::Part { .. }) => "part",
-            Self::Request(Request::Poll(_)) | Self::Notice(Notice::Polled(_)) | Self::Detour(_) => "channels",
+            Self::Request(Request::Poll(_) | Request::Check(_))
+            | Self::Notice(Notice::Polled(_))
+            | Self::Detour(_) => "channels",
             Self::Request(Request::Tick(_)) => "tick",
             Self::Request(Request::Read(..) | Request::KeepKeys(..)) | Self::ReadReply(..) => "read",
             Self::Notice(Notice::Contended(..) | Notice::Turn(..)) | Self::Request(Request::Turn(..)) => {

@@ -47,6 +47,8 @@ pub enum Request {
     Tick(Tick),
     /// From a node with subscribers.
     Poll(Box<crate::Poll>),
+    /// The same for new subscribers, with the first and last slot of each range that they hear, in order. It needs level 3.
+    Check(Box<(crate::Poll, Vec<[u16; 2]>)>),
 }
 
 /// A blocked client waits at a key, or does so no longer.
