@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use skein_data::{ShardId, SlotRange};
+use skein_data::{Level, ShardId, SlotRange};
 
 use super::CHECK_US;
 use crate::context::Context;
@@ -57,6 +57,22 @@ struct Trouble {
 impl Leg {
     fn is_out(&self, cx: &Context) -> bool {
         self.trouble.silent_us.is_some_and(|silent_us| cx.now_us >= silent_us + OUTAGE_US)
+    }
+
+    /// Those of its slots that the clients want for which it has asked a check.
+    fn slots_to_check(&self, joining: &[Joining]) -> Vec<[u16; 2]> {
+        let wanted = joining.iter().filter(|join| join.number <= self.asked).flat_map(|join| &join.slots);
+        let own = wanted.filter_map(|slots| self.range.within(slots.clone()));
+        let mut slots = Vec::from_iter(own.map(|range| [range.first, range.last]));
+        slots.sort_unstable();
+        slots.dedup_by(|&mut [first, last], [_, end]| {
+            let overlaps = first <= *end;
+            if overlaps {
+                *end = last.max(*end);
+            }
+            overlaps
+        });
+        slots
     }
 
     /// `from` lacks the next messages. Returns whether another replica may yet supply them.
@@ -233,12 +249,18 @@ impl Listener {
             let needs_check = leg.needed > leg.checked || leg.from == Bookmark::Now;
             // A further check would replace the one that the leader holds, and wait for later messages.
             if leg.polled_us.is_none() || is_overdue || (leg.needed > leg.asked && leg.asked <= leg.checked) {
-                let check = if needs_check { Some(leg.needed) } else { is_overdue.then_some(0) };
-                (leg.asked, leg.polled_us) = (leg.needed, Some(cx.now_us));
-                cx.send(
-                    directory.leader(leg.range.owner),
-                    Request::Poll(Box::new(Poll { range: leg.range, from: leg.from, check })),
-                );
+                let names_slots = needs_check && cx.settings.level >= Level::THIRD;
+                if !names_slots || leg.asked <= leg.checked {
+                    leg.asked = leg.needed;
+                }
+                leg.polled_us = Some(cx.now_us);
+                let check = if needs_check { Some(leg.asked) } else { is_overdue.then_some(0) };
+                let poll = Poll { range: leg.range, from: leg.from, check };
+                let request = match names_slots {
+                    true => Request::Check(Box::new((poll, leg.slots_to_check(&self.joining)))),
+                    false => Request::Poll(Box::new(poll)),
+                };
+                cx.send(directory.leader(leg.range.owner), request);
                 if check.is_some() {
                     directory.expect(leg.range.owner, cx);
                 }

@@ -32,15 +32,32 @@ struct Held {
     /// And for these open transactions that publish, whose clients may have their answers already.
     awaited: Vec<TxnId>,
     since_us: u64,
+    /// Messages for the node's other subscribers do not wait for those. Its listener then repeats the check under the same number.
+    lets_news_pass: bool,
+    /// It has had such an answer. It is kept so that the repeated check waits for nothing newer, or a busy channel could starve it.
+    is_answered: bool,
 }
 
 impl HeldPolls {
-    pub fn hold(&mut self, from: NodeId, poll: Poll, awaited: Vec<TxnId>, cx: &Context) {
+    pub fn hold(
+        &mut self,
+        from: NodeId,
+        (poll, lets_news_pass): (Poll, bool),
+        awaited: Vec<TxnId>,
+        cx: &Context,
+    ) {
         let not_before = if poll.check.is_some() { self.published } else { 0 };
-        self.held.insert(
-            (from, poll.range.first),
-            Held { poll, searched: poll.from, not_before, awaited, since_us: cx.now_us },
-        );
+        let key = (from, poll.range.first);
+        let held = match self.held.remove(&key) {
+            Some(held) if held.is_answered && poll == (Poll { from: held.searched, ..held.poll }) => {
+                Held { poll, is_answered: false, ..held }
+            }
+            _ => {
+                let (searched, since_us) = (poll.from, cx.now_us);
+                Held { poll, searched, not_before, awaited, since_us, lets_news_pass, is_answered: false }
+            }
+        };
+        self.held.insert(key, held);
         self.quiet_up_to = None;
     }
 
@@ -60,12 +77,16 @@ impl HeldPolls {
                 held.awaited.retain(|id| is_open(id) && cx.now_us < held.since_us + DOUBT_US);
                 held.not_before = self.published;
             }
+            let waits = !held.awaited.is_empty();
             if cx.now_us > held.since_us + 4 * CHECK_US {
                 return false;
-            } else if !held.awaited.is_empty() || table.position.index < held.not_before {
+            } else if held.is_answered
+                || if waits { !held.lets_news_pass } else { table.position.index < held.not_before }
+            {
                 return true;
             }
-            let answer = backlog.answer(held.poll, held.searched, table, cx);
+            let mut answer = backlog.answer(held.poll, held.searched, table, cx);
+            answer.is_current &= !waits;
             let has_news =
                 answer.messages.as_ref().is_none_or(|all| !all.is_empty()) || !answer.gone.is_empty();
             let is_stale = cx.now_us > held.since_us + STALE_US && answer.next != held.poll.from;
@@ -74,7 +95,8 @@ impl HeldPolls {
             if is_due {
                 cx.send(listener, Notice::Polled(Box::new(answer)));
             }
-            !is_due
+            held.is_answered = is_due;
+            waits || !is_due
         });
         self.quiet_up_to = self.held.values().all(|held| held.awaited.is_empty()).then(|| backlog.latest());
     }

@@ -286,3 +286,29 @@ fn newcomers_whose_polls_cross_an_answer_make_no_message_come_twice() -> TestRes
     let heard = stage.messages(subscriber, "b");
     ensure(heard == Vec::from_iter((0..15).map(|number| number.to_string())), heard)
 }
+
+#[test]
+fn a_message_in_doubt_holds_up_only_the_new_subscribers_of_its_channel() -> TestResult {
+    let mut stage = Stage::new()?;
+    stage.cluster = TestCluster::with_delay(settings(3), 1_000)?;
+    ensure(slot_of(b"f") < slot_of(b"b"), "f is not on shard 0")?;
+    let bystander = stage.call("s2b", "SUBSCRIBE f")?;
+    stage.call("s2a", "MSET b 0 c 0")?;
+    for name in ["s1b", "s1c"] {
+        stage.cluster.world.pause(node(name)?, 60_000_000);
+    }
+    stage.open("s2a", "MULTI; PUBLISH b doubtful; SET c 1; EXEC")?;
+    stage.run(10_000)?;
+    let other = stage.open("s2b", "SUBSCRIBE f")?;
+    stage.run(20_000)?;
+    ensure(stage.texts(other).len() == 1, "a subscriber of another channel waits")?;
+
+    let newcomer = stage.open("s2b", "SUBSCRIBE b")?;
+    for count in 1..=20 {
+        stage.open("s2c", "PUBLISH f news")?;
+        stage.run(20_000)?;
+        ensure(stage.messages(bystander, "f").len() == count, ("a message is late", count))?;
+        ensure(count > 5 || stage.texts(newcomer).is_empty(), "a newcomer could get an earlier message")?;
+    }
+    ensure(stage.texts(newcomer).len() == 1, "a busy channel starves a newcomer")
+}
