@@ -525,7 +525,7 @@ fn commits_in_20_s(cluster: &mut TestCluster, names: &[&str]) -> TestResult<bool
         }
         cluster.run(SECOND_US)?;
     }
-    Ok(tickets.into_iter().any(|ticket| has_committed(&cluster, ticket)))
+    Ok(tickets.into_iter().any(|ticket| has_committed(cluster, ticket)))
 }
 
 /// An open bug: `journal/bugs/five-replicas-elect-slowly-beside-a-hung-disk.md`.
