@@ -5,10 +5,17 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Acknowledged writes were lost or undone
 
+- [The Rust client moved to another cluster](rust-client-moves-to-another-cluster.md)
+- [The planned replacement of a live server lost popped elements](replaced-server-loses-popped-elements.md)
+- [`skein import --dir A` wrote into cluster B, which ran at A's ports](import-writes-into-another-cluster.md)
+- [An import could copy a snapshot from before it began](import-gets-an-earlier-snapshot.md)
+- [An import from a Redis Cluster copied a master that had been failed over](import-copies-a-deposed-master.md)
+- [Forcing a move's source made both shards delete the moved slots](forced-source-empties-the-targets-slots.md)
+- [A deposed leader could undo half of a commit](deposed-leader-undoes-half-a-commit.md)
 - [Sidekiq and Celery lose jobs while only some of their keys' shards are down](another-shards-outage-loses-jobs.md)
 - [Until the upgrade was finalized, a consumer that had closed took a later entry](closed-consumer-takes-before-finalizing.md)
 - [Dramatiq never runs the jobs of a worker that has died](dramatiq-never-recovers-a-dead-workers-jobs.md)
-- [An export that is cut to nothing looks like an empty cluster's](empty-export-looks-whole.md)
+- [An export that was cut to nothing looked like an empty cluster's](empty-export-looks-whole.md)
 - [A following backup offered moments that it lacked, while a transaction was in doubt](follow-claims-a-moment-behind-a-transaction-in-doubt.md)
 - [A following backup lost four seconds if an upload took 0.2 s](follow-falls-behind-a-distant-store.md)
 - [A following backup went on in a place that had lost its label](follow-fills-an-emptied-place-in-vain.md)
@@ -96,6 +103,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A write ran twice, out of order or without its guard
 
+- [A pipelined write got `REFUSED`, and was applied](refused-pipelined-write-is-applied.md)
 - [A script that raised an error committed after two reroutings](failed-script-commits-after-rerouting.md)
 - [A library ran a pipeline four times because one of its commands was refused](refused-pipeline-runs-four-times.md)
 - [A library resent refused writes after later ones](refused-writes-are-resent-out-of-order.md)
@@ -117,6 +125,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [A script of over 16,381 calls named the wrong call](long-script-names-the-wrong-call.md)
 - [A stopping node gave a wrong reply to the command behind a blocking pop](stop-gives-a-wrong-reply-behind-a-pop.md)
 - [`RANDOMKEY` never drew most keys of a hash tag](randomkey-never-draws-most-keys-of-a-tag.md)
 - [A feed's copy in Redis lacks the deleted entries that `XGROUP RESTORE` makes pending in a large stream](redis-copy-lacks-deleted-pending-entries.md)
@@ -125,7 +134,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A half-restored cluster is backed up and exported](half-restored-cluster-is-exported.md)
 - [A crowd of scripts that count the subscribers of changing channels is refused](scripts-with-changing-channels-are-refused.md)
 - [A silent leader stalled a following backup for 2 s](silent-leader-stalls-a-following-backup.md)
-- [An import by TLS refuses a replica that replicates without TLS](tls-import-refuses-a-current-replica.md)
+- [An import by TLS refused a replica that replicates without TLS](tls-import-refuses-a-current-replica.md)
 - [A half-closed client gets no reply to a blocking pop](half-closed-pop-gets-no-reply.md)
 - [A backup or an export is dated after its cut](backup-claims-a-later-moment.md)
 - [A blocked `XREAD` misses an entry that is trimmed at once](blocked-xread-misses-a-trimmed-entry.md)
@@ -221,6 +230,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Clients could stop a node or a shard
 
+- [Deleting keys with long names stopped a full shard](deletes-stop-a-full-shard.md)
 - [Idle blocked clients used up a leader's memory](blocked-clients-outgrow-the-memory-bound.md)
 - [A damaged `RESTORE` payload with a right checksum might abort a node](damaged-payloads-overflow.md)
 - [Publishing or listing channels stalled a node, and deposed its leader](pub-sub-stalls-a-node.md)
@@ -247,12 +257,19 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A shard stopped, or a replica never healed
 
+- [A withdrawn spare could take no other place](withdrawn-spare-blocks-its-address.md)
+- [A note that could not be read passed for a missing one](unreadable-note-passes-for-none.md)
+- [`skein node --join` believed a replica that had missed a withdrawal](join-believes-a-withdrawn-claim.md)
+- [Damage in a large store can go unnoticed for hours](damage-goes-unnoticed-for-hours.md)
+- [A transaction that panics at each replay stopped its shard for good](panic-at-each-replay.md)
+- [A fill that only an overlooked peer has heard of can void a sound disk](overlooked-fill-voids-a-sound-disk.md)
+- [One flipped bit in a table of 0.2.0 could still stop a shard](old-tables-lack-parity.md)
 - [A withdrawn spare told a joining node that it was a member](hidden-spare-tells-a-joiner-it-is-a-member.md)
-- [A spare or healer of 0.2.0 lets a withdrawn spare shut out a sound server](old-spare-ignores-a-withdrawal.md)
+- [A spare or healer of 0.2.0 let a withdrawn spare shut out a sound server](old-spare-ignores-a-withdrawal.md)
 - [A dead spare's claim blocked its shard, and a cancelled one could still start](dead-spares-claim-blocks-its-shard.md)
 - [Five replicas with a hung disk and a slow one can take over 20 s to find a leader](five-replicas-elect-slowly-beside-a-hung-disk.md)
 - [The healer left two dead of five alone, took a misspelt zone, and ran on without a cluster](healer-leaves-work-to-an-operator.md)
-- [A hung disk can silence its node](hung-disk-silences-its-node.md)
+- [A hung disk could silence its node](hung-disk-silences-its-node.md)
 - [A node that joined during a replacement took the claimed successor to be in place](joining-node-announces-anothers-successor.md)
 - [A flipped bit or a bad sector stopped a shard if no peer could supply the range](one-bad-sector-stops-a-shard.md)
 - [`rebalance` and `remove-shard` could fill a target's disks](plan-fills-a-targets-disk.md)
@@ -300,7 +317,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A node that crashed during the first bootstrap could leave its shard with two origins](bootstrap-splits-a-shard-after-a-crash.md)
 - [One flipped bit on each replica after a power cut stops the shard for good](one-bit-on-each-replica-after-crash.md)
 - [After a power cut, damage on every replica can still stop a shard](overlapping-holes-after-crash.md)
-- [One flipped bit on the last live copy stops the whole shard](last-live-copy-damaged.md)
+- [Wide damage on the last live copy stops the whole shard](last-live-copy-damaged.md)
 - [One block of the expiry index that hung stopped active expiry and all walks, with no report](hung-expiry-index-stops-expiry.md)
 - [A recovering replica never copied a large block over a slow link](slow-block-is-never-copied.md)
 - [A shard whose disks all took over a second to save had no leader](slow-disks-leave-a-shard-without-a-leader.md)
@@ -316,6 +333,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A failed shard held up healthy ones
 
+- [A `PUBLISH` in doubt delayed a healthy shard's other channels](message-in-doubt-delays-other-channels.md)
 - [The Rust client waited for a shard that did not have its key](rust-client-needs-an-unrelated-shard.md)
 - [A transfer between two hot accounts holds up the readers of one while the other's leader is paused](transfer-in-doubt-holds-two-hot-accounts.md)
 - [The waiters of a failed shard delay a healthy shard's queue](dead-waiters-delay-a-healthy-queue.md)
@@ -335,11 +353,17 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
-- [A forced shard cannot be removed while a node of another shard is down](forced-shards-removal-needs-every-node.md)
+- [Two brief faults a minute apart ended a backup](two-faults-end-a-long-piece.md)
+- [Restores and exports needed memory for a whole slot](slot-must-fit-in-memory.md)
+- [A second gap ended a following backup](second-gap-ends-a-following-backup.md)
+- [A key was refused for a doubt that had ended](ended-doubt-refuses-a-free-key.md)
+- [Elections in a row get contending requests refused](elections-in-a-row-refuse-contenders.md)
+- [A moment without disk space ended all cursors](brief-lack-of-room-ends-cursors.md)
+- [A forced shard could not be removed while a node of another shard was down](forced-shards-removal-needs-every-node.md)
 - [Hundreds of blocking pops had their pipeline's later writes refused](blocking-pops-split-a-pipeline.md)
 - [A script with many short rounds was refused for ever](brief-runs-do-not-count-as-a-scripts-time.md)
 - [A BullMQ queue stopped for good once 1,000 jobs were due](bullmq-batch-passes-the-limit-on-operations.md)
-- [An overload of cold reads stalls event loops](cold-overload-leaves-bookings-unanswered.md)
+- [An overload of cold reads stalled event loops](cold-overload-leaves-bookings-unanswered.md)
 - [New tokens were `EXPIRED` while a shard's clocks were an hour ahead](fast-clock-shuts-out-new-tokens.md)
 - [A shard that had been forced to start could not be removed](forced-shard-cannot-be-removed.md)
 - [A shard with full disks could not be backed up or exported](full-shard-cannot-be-backed-up.md)
@@ -353,7 +377,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A block that reads back two lifetimes of 1.5 s is refused for ever](block-cannot-read-back-its-ttls.md)
 - [A crowd of scripts that count subscribers is refused until the upgrade is finalized](counting-scripts-are-refused-before-finalizing.md)
 - [An import never finished a stream with 2,000 consumer groups](import-never-finishes-many-groups.md)
-- [A node that reaches only its own shard stays ready](isolated-node-stays-ready.md)
+- [A node that reached only its own shard stayed ready](isolated-node-stays-ready.md)
 - [A collection of over 8 MiB cannot be renamed](large-key-cannot-be-renamed.md)
 - [A move went on after its target had been removed](move-outlives-its-target.md)
 - [Commands about the node split a pipeline, and its later writes are refused](node-commands-split-a-pipeline.md)
@@ -416,11 +440,17 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
+- [Two failed audits and three suspicions about moves, staged](suspicions-about-moves-staged.md)
+- [`skein status` called a healthy shard unavailable](status-misses-a-successor.md)
+- [`PUBLISH` on the empty channel counts more subscribers than in Redis](star-matches-the-empty-channel.md)
+- [A script that read 19,000 `TTL`s sometimes "read too much"](mistimed-script-reads-too-much.md)
+- [Some interrupted commands could not be repeated in a local cluster](interrupted-commands-cannot-be-repeated.md)
+- [`skein hot` overlooked keys in pipelines](hot-overlooks-pipelined-keys.md)
 - [A cursor failed if all ticks of a move were lost](lost-ticks-break-a-cursor.md)
 - [Replacing all servers of a shard lost its recent changes](replacements-lose-recent-changes.md)
 - [`skein restart` failed while a shard was leaving](restart-fails-on-a-leaving-shard.md)
-- [An import from another Skein fails for a stream with very many groups or consumers](scan-cannot-list-many-consumers.md)
-- [Successors can get a change log that has a gap](successors-inherit-a-gap.md)
+- [An import from another Skein failed for a stream with very many groups or consumers](scan-cannot-list-many-consumers.md)
+- [Successors could get a change log that had a gap](successors-inherit-a-gap.md)
 - [A wiped successor did not report its empty disk](wiped-successor-raises-no-alert.md)
 - [Some releases of Redis and Valkey reject the `DUMP` of a stream with a word of 16,378 bytes](dump-of-a-stream-does-not-suit-every-redis.md)
 - [A second import took a group with 80,000 consumers for another value](import-cannot-compare-many-consumers.md)

@@ -61,3 +61,14 @@ fn a_locked_cluster_is_made_over_the_keys_of_an_interrupted_attempt() {
     assert!(LocalCluster::create(cluster.local.dir(), &spec).is_err());
     assert_eq!(key(), before);
 }
+
+#[test]
+fn a_repeat_waits_while_the_nodes_of_a_killed_command_are_stopped() {
+    let cluster = Cluster::start(1);
+    let guard = cluster.local.guard().unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| drop(guard));
+        cluster.wait_until_logged("s0a", &["stopping"]);
+        assert!(!LocalCluster::create(cluster.local.dir(), &Spec::default()).unwrap().is_running());
+    });
+}

@@ -97,5 +97,10 @@ pub fn stop_when_orphaned(cluster: &LocalCluster) -> Result<(), Error> {
     pipe.read_line(&mut name)
         .and_then(|_| io::copy(&mut pipe, &mut io::sink()))
         .while_trying_to("read", Path::new("standard input"))?;
-    if cluster.is_guarded_by(&name) { cluster.shut_down() } else { Ok(()) }
+    if !cluster.is_guarded_by(&name) {
+        return Ok(());
+    }
+    // A command that is repeated at once waits for this, so that it does not take the dying nodes for a running cluster.
+    let _lock = super::lock_config(&cluster.dir)?;
+    cluster.shut_down()
 }

@@ -50,6 +50,10 @@ pub struct LocalCluster {
     program: PathBuf,
 }
 
+fn lock_config(dir: &Path) -> Result<Lock, Error> {
+    Lock::take(&dir.join(RUN).join("cluster.toml.lock"))
+}
+
 impl LocalCluster {
     /// Makes a cluster in `dir` and formats its data folders, or applies `spec` to the one that is there. No node is started yet.
     pub fn create(dir: impl AsRef<Path>, spec: &Spec) -> Result<Self, Error> {
@@ -69,7 +73,7 @@ impl LocalCluster {
         if fresh.is_none() && !Self::is_in(dir) && !Config::load(&path)?.one_machine {
             return Err(Error::NotLocal(dir.to_owned()));
         }
-        let _lock = Lock::take(&dir.join(RUN).join("cluster.toml.lock"))?;
+        let _lock = lock_config(dir)?;
         let config = match fresh {
             Some(mut config) if !path.exists() => {
                 let formatted = config.nodes().map(|(_, node)| format_folder(&dir.join(&node.id)));
@@ -129,7 +133,7 @@ impl LocalCluster {
         start: Start,
         approve: impl FnOnce(&NodeConfig) -> Result<(), Error>,
     ) -> Result<Self, Error> {
-        let _lock = Lock::take(&self.dir.join(RUN).join("cluster.toml.lock"))?;
+        let _lock = lock_config(&self.dir)?;
         let before = Config::load(self.config_path())?;
         let (_, old) = before.find(id)?;
         let host = Host { name: old.client.host.clone(), zone: zone.or(old.zone.clone()) };
@@ -142,7 +146,7 @@ impl LocalCluster {
 
     /// Starts a successor whose shard has agreed to it, unless it runs or the folder has a later one.
     pub fn start_claimed(&self, place: NodeId, server: &NodeConfig) -> Result<(), Error> {
-        let _lock = Lock::take(&self.dir.join(RUN).join("cluster.toml.lock"))?;
+        let _lock = lock_config(&self.dir)?;
         let mut config = Config::load(self.config_path())?;
         if config.node(place).generation < server.generation {
             folder::save(&config, &self.run_file(&config.node(place).id, "toml"), &self.dir.join(RUN))?;

@@ -7,7 +7,6 @@ use super::{Input, Replica};
 use crate::context::Context;
 use crate::delivery::{Env, Scheduler};
 use crate::group::Group;
-use crate::learner::Learned;
 use crate::warming::pop_rewinding;
 use crate::{
     Ballot, Detour, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag,
@@ -356,9 +355,6 @@ impl Replica {
                     }
                     warmed -= 1;
                     let (id, learned) = env.learner.poll().expect("it was just warmed");
-                    if let Learned::Outcome(crate::Outcome::Refused) = learned {
-                        scheduler.iter_mut().for_each(|it| _ = it.finish_lost_flip(id, &mut env));
-                    }
                     scheduler.iter_mut().for_each(|scheduler| scheduler.on_learned(id, &learned, &mut env));
                     delegate.on_learned(id, learned, env.cx);
                 }
