@@ -1,6 +1,6 @@
 # A set that a scan had drained refused ordinary members
 
-Status: fixed.
+Status: open for a set through which millions of members have passed, and fixed for others.
 
 ## How it showed
 
@@ -33,3 +33,10 @@ None.
 
 The larger pages let [one block depose a leader](changes-to-a-full-page-depose-the-leader.md), and longer values could pass their limit. Both are fixed.
 The test fails with this fix alone taken out.
+
+## What is left
+
+A page fills once the members that have ever been added, divided by the table's pages, take 1 MiB. With the smallest backlog that shows it, that is a few million names of 500 bytes, or some tens of millions of short ones.
+`a_set_through_which_millions_of_long_names_have_passed_takes_more` is expected to fail. It adds only the names that such a scan would have left.
+
+A table could split further pages whenever it writes one that is half full. That was not built: it changes what every operation that adds to a table writes and costs, so each would need a second variant.

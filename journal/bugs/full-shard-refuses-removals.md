@@ -1,6 +1,6 @@
 # A full shard refused pops, `HDEL`, `EXPIRE`, reads across shards and new tokens
 
-Status: fixed, for requests that take up to 16 KiB on the disk.
+Status: open for requests that take over 16 KiB on the disk, and fixed for others.
 
 ## How it showed
 
@@ -19,6 +19,7 @@ which they do from level 3 on. So tokens can use up the slack, but not the room 
 
 `a_full_shard_takes_small_removals_deadlines_and_tokens` in `crates/cli/tests/cluster/full_disks.rs`. There `nothing_that_a_full_shard_accepts_uses_up_its_reserve` had pinned the refusal of `HDEL` and of new tokens.
 It now saves tokens until they are refused, and must still delete and refill. In the simulator, `a_full_shard_reads_for_other_shards_unless_it_would_log_large_values` and the mutants of `room.toml`.
+`refusing::a_full_shard_gives_a_large_value_to_a_block_that_writes_elsewhere` is expected to fail.
 
 ## Cost
 

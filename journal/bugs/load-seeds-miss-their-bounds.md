@@ -1,6 +1,6 @@
-# About one load seed in twenty misses a bound on recovery, goodput or bystanders
+# Some load seeds miss a bound on recovery, goodput or bystanders
 
-Status: open.
+Status: open, in 5 of 200 seeds. The main cause of slow recoveries is [fixed](#resends-yield).
 
 ## How it showed
 
@@ -35,7 +35,7 @@ At 1f1181f6, 25 of the seeds 0 to 599 fail.
 
 ## Fix
 
-None. No bound and no workload was changed.
+See [the last section](#resends-yield). No bound was changed.
 
 A run that misses the bound on recovery now goes on for up to 10 s. One that has not recovered by then, or leaves a request unanswered, breaks Liveness, which cannot be listed as expected.
 The bounds on speed are checked last, so a listed seed hides nothing worse.
@@ -106,3 +106,33 @@ In this run none acts on a shard that is only slow, and leaving out nine pings m
 It is not in the list, so the second and the third rule were taken out again.
 
 Two ideas were not measured. The check could go to the replica that answered first, since a leader is busiest just after a stall. And a leader need not hurry to abandon a transaction whose delegate is in the failed shard.
+
+## Resends yield
+
+**The cause of the slow recoveries is arithmetic.** Seed 76 ends its outage with 1,000 requests being resent. The shards serve 1,560 a second while 1,075 keep coming, so the backlog lasts 2.06 s. It should also shrink as clients give up.
+But a node served resends and new requests alike, so new ones were refused too, and took the places of those that had been given up.
+
+So for 2 s after a node has refused a request for a shard, [resends](../../crates/protocol/src/delegate/resends.rs) get only the spare room in that shard's window, which halves whenever an answer has met a queue. A resend is known by its `SENT`.
+The simulator's clients gave none, though real ones must. It now tells the node how old each token is, as a frontend does. The bytes of its requests, and so the measured capacities, are as before.
+
+Recovery in seconds, for three shuffles of each seed at its usual rate:
+
+| | 76 | 115 | 145 | 148 |
+| --- | --- | --- | --- | --- |
+| Before | 1.7 to 2.3 | 2.0 to 2.3 | 3.1, once | 2.0 to 3.3 |
+| Refuse all that a paused node reads when it resumes | 1.8 to 2.2 | 1.7 to 2.2 | | 2.0 to 3.5 |
+| Always the newest first | 2.0 to 2.1 | 2.1 to 2.6 | | 1.8 to 3.1 |
+| Forget the windows of keys in doubt when their shard returns | 2.0 to 2.3 | | | |
+| Resends yield to queues of twice the patience | 1.3 to 1.8 | 1.0 to 1.8 | 1.8 to 2.1 | 1.6 to 2.8 |
+| To queues of once the patience | 1.1 to 1.4 | 0.7 to 1.4 | 1.4 to 1.6 | 1.1 to 1.5 |
+
+The last row always yielded, and trusted the clients' clocks. A client with a slow clock could then starve beside any hot key. So the rule holds only after refusals of other causes, and ages count from the least that the node has lately seen.
+
+**What a failover has held gets the spare room too.** It used to get a quarter of the window, which was enough to make bystanders late. Their prompt share rose from 90.2 to 97.5% in seed 130, from 95.1 to 97% in seed 169, and from 98.8 to 99.8% in seed 32.
+Querying only the shard whose leader was found gained as much in seed 130, but nothing in seed 32 and little on top, and was not kept.
+
+**Cost.** During an overload, and for 2 s after it, a resend is refused more often than before, and a new request less. So is any request with a token from a client whose clock is 150 ms behind the others'. Reads and writes without a token always count as new.
+
+The test is `new_requests_pass_a_backlog_of_resends` in `testing/sim/tests/sim/backlogs.rs`, with the mutant `ResendsNeverYield`.
+
+**What is left.** Seed 148 still takes 2.2 s. After a pause of all nodes, its leaders are fully busy with the requests of clients that have gone. In seed 26, eight of eleven late bystanders share one account, and wait until the failover. In seed 169, nine of thirteen were sent to one replica of the cut shard. Seed 105 still has 74% of its capacity, and was not traced further.

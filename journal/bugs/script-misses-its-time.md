@@ -1,6 +1,6 @@
 # A script that reads a lifetime can miss its time until it is refused
 
-Status: fixed.
+Status: open for delays that keep varying by over 200 ms, and fixed for others.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ So a guess fails only if its attempt is slower than the last, and nine such in a
 
 ## Test
 
-`a_script_commits_however_its_delay_varies` in `testing/sim/tests/sim/forecasts.rs`, with 103 sequences of delays. The mutant is `ScriptWaitsOnlyBriefly`.
+`a_script_commits_however_its_delay_varies` in `testing/sim/tests/sim/forecasts.rs`, with 103 sequences of delays. The mutant is `ScriptWaitsOnlyBriefly`. `also_if_it_varies_by_more_than_a_leader_waits` is expected to fail. A longer wait would cure that, but no transaction may hold its keys for longer.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Refusals came late after a stall, or with a write under way
 
-Status: open. Found by a model reading the fix for [distant reads](distant-read-is-refused.md).
+Status: fixed. Found by a model reading the fix for [distant reads](distant-read-is-refused.md).
 
 ## How it showed
 
@@ -14,13 +14,18 @@ A failed shard is promised to be refused within half a second, while the manual 
 
 ## Fix
 
-Only of the third cause: a request is refused by its own age once its shard has been suspected for nearly a failover.
+- After an answer has set a distance, another ping goes with the next request.
+- A leader abandons what needs a failed shard, unless that shard's followers still hear a leader.
+- A request is refused by its own age once its shard has been suspected for nearly a failover.
 
 ## Test
 
-`a_stall_before_a_failure_delays_no_refusal` and `a_stall_lengthens_no_deadline` in `testing/sim/tests/sim/refusing.rs` are expected to fail.
+`a_stall_before_a_failure_delays_no_refusal` and `a_stall_lengthens_no_deadline` in `testing/sim/tests/sim/refusing.rs`, with the mutants `FailedShardGetsTheWholeDeadline` and `DistanceIsNotChecked`.
+
+## Cost
+
+One more ping after a shard was suspected.
 
 ## Attempts that failed
 
-[A patch](../patches/quick-refusals-after-a-stall.patch) makes both pass. After an answer has set a distance, another ping goes with the next request. And a leader abandons what needs a failed shard, unless its followers still hear a leader.
-With it [load seed 76](load-seeds-miss-their-bounds.md#after-refusing-a-failed-shard-sooner) misses its bound by 0.1 s. The list of excused seeds may only shrink, so the patch waits for a quicker recovery from overload.
+The first two rules were taken out once, because [a load seed](load-seeds-miss-their-bounds.md#after-refusing-a-failed-shard-sooner) then missed its bound. They came back with a quicker recovery from overload.

@@ -15,8 +15,8 @@ use crate::time::pacing::Pacing;
 use crate::time::shard_clock::ShardClock;
 use crate::time::traces::Tracer;
 use crate::{
-    Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Routing, Settings, TimeReading,
-    Timing, TxnId,
+    Effect, Event, GroupHeader, Mark, Message, NodeId, Now, OriginTag, Request, Routing, Settings,
+    TimeReading, Timing, TxnId,
 };
 
 /// A large message is not considered lost or late until a link of this speed could have carried it.
@@ -160,10 +160,16 @@ impl Context {
         } else if !self.is_learner {
             self.send_waiting(to);
             let ping = self.measurements.ping(to, &message, self.now_us, &self.settings.timing);
+            let has_deadline = matches!(
+                message,
+                Message::Request(Request::Part { .. } | Request::Read(..) | Request::QueryStatus(_))
+            );
             self.effects.push(Effect::Send(to, message));
             if let Some(ping) = ping {
                 self.ping_monotonic_us = self.monotonic_us;
                 self.effects.push(Effect::Send(to, ping));
+            } else if has_deadline && self.distances.take_check(to.shard) {
+                self.effects.push(Effect::Send(to, Message::Ping(self.now_us)));
             }
         }
     }

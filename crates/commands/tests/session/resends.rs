@@ -78,6 +78,16 @@ fn a_missing_key_can_be_watched_for_five_minutes_and_one_that_exists_for_longer(
     }
 }
 
+/// An open bug: `journal/bugs/old-watch-of-a-missing-key-fails.md`.
+#[test]
+#[should_panic(expected = "EXECABORT")]
+fn a_missing_key_can_be_watched_for_an_hour() {
+    let (mut memory, mut session) = (Memory::default(), Session::new(1));
+    ask(&mut memory, &mut session, b"WATCH a\r\n");
+    memory.window.now_ms += 3_600_000;
+    assert_eq!(ask(&mut memory, &mut session, b"MULTI\r\nSET a 1\r\nEXEC\r\n"), "+OK");
+}
+
 /// An abort would tell the client that its first attempt has failed too.
 #[test]
 fn a_resend_gets_its_tokens_answer_however_old_its_watch_is() {

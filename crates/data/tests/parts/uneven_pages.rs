@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use skein_data::{Answer, Blob, Contents, MapStore, Op, Output, Part, Sample, SetOp, Timestamp, apply_alone};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Database, transaction};
 
@@ -53,4 +54,17 @@ fn members_of_full_pages_are_drawn_as_often_as_the_others() {
     let draw = |seed| database.output_of(SetOp::Random(Sample { count: 1, repeats: false, seed })).elements();
     let new = (0..4_000).flat_map(draw).filter(|member| member.starts_with(b"new")).count();
     assert!((1_850..2_150).contains(&new), "{new} of 4,000 draws gave a new member");
+}
+
+/// An open bug: `journal/bugs/drained-set-refuses-ordinary-members.md`. These members are what a scan leaves of ten million.
+#[test]
+#[should_panic(expected = "FieldsCollide")]
+fn a_set_through_which_millions_of_long_names_have_passed_takes_more() {
+    let (mut database, mut name, seed) = (Database::default(), [b'j'; 500], xxh3_64(b"a"));
+    for number in 0..10_000_000_u32 {
+        name[..4].copy_from_slice(&number.to_le_bytes());
+        if xxh3_64_with_seed(&name, seed).trailing_ones() >= 11 {
+            database.output_of(SetOp::Add(vec![Blob::new(&name)]));
+        }
+    }
 }

@@ -33,7 +33,11 @@ impl<H: Host> Clients<H> {
         if now_us < self.impatient_until_us {
             request.mark_impatient();
         }
-        let Pending { client: id, request_id, .. } = self.tickets[ticket as usize];
+        let Pending { client: id, request_id, arrived_us, .. } = self.tickets[ticket as usize];
+        request.set_age(request.sent_ms().map(|sent_ms| {
+            let age_us = self.host.node().unix_us().saturating_sub(sent_ms.saturating_mul(1_000));
+            age_us.saturating_sub(now_us.saturating_sub(arrived_us))
+        }));
         if !request.writes() && self.find(id).is_some_and(|client| client.session.is_witnessed(request_id)) {
             request.mark_witnessed();
         }

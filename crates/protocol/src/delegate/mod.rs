@@ -16,6 +16,7 @@ mod outdated;
 mod quotas;
 mod releasing;
 mod rerouting;
+mod resends;
 mod shard_windows;
 #[cfg(test)]
 mod tests;
@@ -70,6 +71,7 @@ pub(crate) struct Delegate {
     direct: Direct,
     windows: ShardWindows,
     hot_keys: HotKeys,
+    resends: resends::Resends,
     queues: Queues,
     lines: Lines,
     /// Requests that wait for anything but a window. Each sweep looks at them again.
@@ -123,6 +125,7 @@ struct Job {
     misses: u8,
     /// It has waited for a failover.
     was_held: bool,
+    is_resent: bool,
     /// A leader has said that its latest attempt is [outdated](crate::Notice::Outdated).
     is_outdated: bool,
     /// How many such attempts it has had, and the least that one has taken.
@@ -202,6 +205,7 @@ impl Job {
             refusals: 0,
             misses: 0,
             was_held: false,
+            is_resent: false,
             is_outdated: false,
             outdated_attempts: 0,
             quickest_us: u32::MAX,
@@ -255,7 +259,8 @@ impl Job {
     }
 
     fn windows(&self, hot_keys: &[KeyClass]) -> impl Iterator<Item = Wait> {
-        self.shards().map(Wait::Shard).chain(hot_keys.iter().cloned().map(Wait::Key))
+        let shards = self.shards().flat_map(|shard| [Wait::Spare(shard), Wait::Shard(shard)]);
+        shards.chain(hot_keys.iter().cloned().map(Wait::Key))
     }
 
     /// Whether it is harmless, or all its shards are known to have leaders, and a time for its limit. The others are asked.
@@ -421,7 +426,8 @@ impl Delegate {
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Prepared, directory: &mut Directory, cx: &mut Context) {
-        let mut job = Job::new(Requester::Client(ticket), request, cx);
+        let is_resent = request.age_us.is_some_and(|age_us| self.resends.is_resent(age_us, cx));
+        let mut job = Job { is_resent, ..Job::new(Requester::Client(ticket), request, cx) };
         if !self.quotas.admits(job.footprint, &cx.settings.limits) {
             self.lines.end(&mut job);
             return cx.emit(Effect::Reply(ticket, Err(Refusal::Overloaded)));

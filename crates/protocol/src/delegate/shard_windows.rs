@@ -7,6 +7,7 @@
 //! - It grows with each answer that took little longer than the quickest recent one.
 //! - It halves when most answers take much longer, or none come.
 //! - It is never far above recent use, so the backlog of an outage goes out in a slow start.
+//! - Its **spare room**, which is all that [resends](super::resends) and the backlog of a failover get, halves with each answer that has met any queue.
 //! - Under total order even one attempt from each node can be too many. Then the node **pauses** between attempts, and
 //!   the window does not grow with answers.
 //!
@@ -54,6 +55,8 @@ pub(super) struct ShardWindows {
 struct ShardWindow {
     size: usize,
     in_flight: usize,
+    /// Requests that are late anyway may go while no more than this is in flight.
+    spare: usize,
     small_bytes: usize,
     bulk_bytes: usize,
     /// The most that has lately been in flight.
@@ -108,7 +111,12 @@ impl ShardWindow {
         if is_logged {
             self.base_us = Some(self.base_us.unwrap_or(2 * timing.retry_us).min(took_us));
         }
-        let queued_us = if met_hot_key { 0 } else { took_us.saturating_sub(self.base_us.unwrap_or(0)) };
+        let queued_us = took_us.saturating_sub(self.base_us.unwrap_or(0));
+        self.spare = match queued_us < timing.patience_us {
+            true => (self.spare + 1).min(self.in_flight + 2 * width),
+            false => self.spare / 2,
+        };
+        let queued_us = if met_hot_key { 0 } else { queued_us };
         let may_grow = self.size < HEADROOM * self.peak && self.pause_us == 0;
         self.size += width * usize::from(queued_us < timing.patience_us && may_grow);
         if queued_us < 2 * timing.patience_us {
@@ -146,9 +154,8 @@ impl ShardWindows {
         self.get(shard).is_none_or(|window| window.has_room(cx))
     }
 
-    /// Whether more is in flight than the recent peak, for which the window has [`HEADROOM`].
-    pub fn is_above_usual(&self, shard: ShardId) -> bool {
-        self.get(shard).is_some_and(|window| window.in_flight > window.size / HEADROOM)
+    pub fn has_spare_room(&self, shard: ShardId) -> bool {
+        self.get(shard).is_none_or(|window| window.in_flight <= window.spare)
     }
 
     pub fn is_saturated(&self, shard: ShardId, queued: usize) -> bool {

@@ -55,6 +55,8 @@ pub(super) enum Wait {
     Key(KeyClass),
     /// Room in a [shard's window](super::shard_windows).
     Shard(ShardId),
+    /// Spare room there, since a failover has held it, or it is a [resend](super::resends).
+    Spare(ShardId),
     /// Free space on this shard's disks.
     Disk(ShardId),
     /// The end of [`HOLD_US`], instead of an immediate refusal.
@@ -67,7 +69,7 @@ impl Wait {
         match *self {
             Self::Recovery => Refusal::Recovering,
             Self::Failover(shard) => Refusal::Unreachable(shard),
-            Self::Backoff | Self::Turn | Self::Key(_) => Refusal::Blocked,
+            Self::Backoff | Self::Turn | Self::Key(_) | Self::Spare(_) => Refusal::Blocked,
             Self::Bytes | Self::Shard(_) | Self::Refusal => Refusal::Overloaded,
             Self::Disk(shard) => Refusal::DiskFull(shard),
         }
@@ -103,9 +105,14 @@ impl Delegate {
             Ok(_) if job.left_us(cx) == Some(0) => self.reply(job, Err(Refusal::Late), cx),
             Ok(hot_keys) => self.attempt(job, hot_keys, directory, cx),
             Err(wait) if job.is_overdue(cx) || self.should_fail_fast(&job, &wait, directory, cx) => {
+                match wait {
+                    Wait::Failover(shard) | Wait::Shard(shard) => self.resends.on_refused(shard, cx),
+                    Wait::Key(_) => job.shards().for_each(|shard| self.resends.on_refused(shard, cx)),
+                    _ => {}
+                }
                 self.refuse(job, wait.refusal(), cx)
             }
-            Err(wait @ (Wait::Key(_) | Wait::Shard(_))) => self.queues.push(wait, job, cx),
+            Err(wait @ (Wait::Key(_) | Wait::Shard(_) | Wait::Spare(_))) => self.queues.push(wait, job, cx),
             Err(Wait::Turn) => self.join_line(job, directory, cx),
             Err(Wait::Failover(_)) => self.held.push(Job { was_held: true, ..job }),
             Err(_) => self.held.push(job),
@@ -151,8 +158,10 @@ impl Delegate {
         }
         // What a failover has held is late anyway. Sent all at once, it would make everybody else late too.
         let is_deferrable = job.was_held && cx.now_us - job.arrived_us < cx.timing.failover_us();
-        if is_deferrable && job.shards().any(|shard| self.windows.is_above_usual(shard)) {
-            return Err(Wait::Backoff);
+        let yields = |shard| is_deferrable || (job.is_resent && self.resends.must_yield(shard, cx));
+        if let Some(shard) = job.shards().find(|&shard| yields(shard) && !self.windows.has_spare_room(shard))
+        {
+            return Err(Wait::Spare(shard));
         }
         let least_window = cx.settings.limits.least_window;
         // A shard's window may be full of requests that wait for other shards. So that it can open again, a few that need
@@ -176,7 +185,7 @@ impl Delegate {
         match wait {
             Wait::Recovery => cx.now_us > cx.timing.refuse_us,
             Wait::Failover(shard) => job.gives_up_on(*shard, directory, cx),
-            Wait::Backoff | Wait::Turn | Wait::Refusal => false,
+            Wait::Backoff | Wait::Turn | Wait::Spare(_) | Wait::Refusal => false,
             Wait::Disk(_) => true,
             Wait::Bytes => self.held.len() >= most,
             Wait::Shard(shard) => self.windows.is_narrowest(*shard, cx) && self.queues.len_of(wait) >= most,
@@ -204,6 +213,7 @@ impl Delegate {
         match wait {
             Wait::Key(key_class) => self.hot_keys.has_room(key_class, cx),
             Wait::Shard(shard) => self.windows.has_room(*shard, cx),
+            Wait::Spare(shard) => self.windows.has_spare_room(*shard),
             _ => false,
         }
     }
@@ -225,12 +235,19 @@ impl Delegate {
                     queue.jobs.front().is_some_and(|oldest| self.hot_keys.is_lost(id, oldest, cx)),
                     is_calm && id.1 != Class::AllScripts,
                 ),
-                Wait::Shard(shard) => (directory.suspected_us(*shard, cx).is_some(), false),
+                Wait::Shard(shard) | Wait::Spare(shard) => {
+                    (directory.suspected_us(*shard, cx).is_some(), false)
+                }
                 _ => (false, false),
             };
             let urgent_us = if promotes { cx.timing.refuse_us * URGENT_PERCENT / 100 } else { u64::MAX };
             let allowed_us = queue.allowed_us();
-            let due = queue.older_than(if *wait == Wait::Refusal { HOLD_US } else { allowed_us }, cx);
+            let due_us = match wait {
+                Wait::Refusal => HOLD_US,
+                Wait::Spare(_) => allowed_us.min(cx.timing.failover_us()),
+                _ => allowed_us,
+            };
+            let due = queue.older_than(due_us, cx);
             let urgent = queue.older_than(urgent_us, cx).min(URGENT_PER_SWEEP);
             let count = if has_failed { queue.jobs.len() } else { due.max(urgent) };
             cx.count_steps(1 + count);
@@ -243,7 +260,11 @@ impl Delegate {
                 if at < urgent {
                     job.parts.iter_mut().for_each(|(_, part)| Arc::make_mut(part).is_urgent = true);
                 }
-                let leaves = has_failed || at < urgent || *wait == Wait::Refusal || job.is_overdue(cx);
+                let is_over = match *wait {
+                    Wait::Spare(shard) => !(job.is_resent && self.resends.must_yield(shard, cx)),
+                    _ => *wait == Wait::Refusal,
+                };
+                let leaves = has_failed || at < urgent || is_over || job.is_overdue(cx);
                 if leaves { self.held.push(job) } else { staying.push(job) }
             }
             *len -= count - staying.len();

@@ -227,6 +227,11 @@ impl Directory {
         self.suspected_us(shard, cx) > Some(cx.timing.failover_us())
     }
 
+    /// Whether it has failed, and none of its followers says that it hears a leader.
+    pub fn is_down(&self, shard: ShardId, cx: &Context) -> bool {
+        self.has_failed(shard, cx) && !self.missing.contains(shard)
+    }
+
     /// The shards that [have failed](Self::has_failed). An overloaded shard is often suspected, but only for a moment.
     pub fn failed(&self, cx: &Context) -> impl Iterator<Item = ShardId> {
         self.watched.iter().copied().filter(|&shard| self.has_failed(shard, cx))

@@ -56,6 +56,10 @@ impl MissingLeaders {
         *streak = Some(Streak { first_us, last_us: cx.now_us, unanswered: 0 });
     }
 
+    pub fn contains(&self, shard: ShardId) -> bool {
+        self.0.contains_key(&shard)
+    }
+
     pub fn on_needed(&mut self, shard: ShardId, cx: &Context) {
         if let Some(missing) = self.0.get_mut(&shard) {
             missing.needed_us = cx.now_us;

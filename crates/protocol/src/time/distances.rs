@@ -5,6 +5,7 @@
 //!
 //! A distant shard answers too late for those timers, and is suspected. All its replicas are then pinged, since a follower answers soon
 //! even if its leader is slow. The first answer gives the distance, and any quicker one from that shard lowers it.
+//! That answer may only have met a stall, so another ping goes with the next request.
 
 use skein_data::{PerShard, ShardId};
 
@@ -17,6 +18,8 @@ struct Distance {
     /// When all its replicas were last pinged.
     pinged_us: Option<u64>,
     is_answered: bool,
+    /// No ping has been sent since that answer.
+    needs_check: bool,
 }
 
 impl Distances {
@@ -37,6 +40,13 @@ impl Distances {
         if is_first || took_us < known.round_trip_us {
             known.round_trip_us = took_us;
         }
+        known.needs_check |= is_first;
+    }
+
+    /// Whether a ping should go with a request that is being sent to the shard.
+    #[inline]
+    pub fn take_check(&mut self, shard: ShardId) -> bool {
+        std::mem::take(&mut self.0[usize::from(shard)].needs_check)
     }
 
     /// It is 0 for a shard that has always answered in time.

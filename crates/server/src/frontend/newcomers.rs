@@ -103,3 +103,24 @@ impl Newcomers {
         Some((newest?, self.permit()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// An open bug: `journal/bugs/overload-keeps-new-connections-waiting.md`.
+    #[test]
+    #[should_panic(expected = "it is still parked")]
+    fn a_new_connection_is_read_soon_during_an_overload() {
+        let (newcomers, listener) = (Newcomers::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let _awaited = vec![newcomers.permit(); MAX_AWAITED];
+        let stream =
+            Channel { tcp: TcpStream::connect(listener.local_addr().unwrap()).unwrap(), cipher: None };
+        let arrival = Arrival { stream, opened_us: 0, is_proxied: false };
+        newcomers.park(Newcomer { arrival, serial: 0, arrived_us: 0, counted: Arc::default() });
+        newcomers.overload.note(500_000);
+        assert!(newcomers.admit(500_000).is_some(), "it is still parked");
+    }
+}

@@ -45,6 +45,8 @@ pub(crate) struct Call {
     pub reply: Option<Result<Answer, Refusal>>,
     /// Its node died first, so its client will never know.
     pub hung_up: bool,
+    /// In a load run, the time that a real client would give as its token's `SENT`.
+    pub first_sent_us: Option<u64>,
     pub decided: Option<Decided>,
     /// What the replicas have decided for a batch. Only this says how many members ran if the reply was lost.
     pub batch_answers: Vec<Answer>,
@@ -137,6 +139,7 @@ impl History {
             answered_us: u64::MAX,
             reply: None,
             hung_up: false,
+            first_sent_us: None,
             decided: None,
             batch_answers: Vec::new(),
             multicasts: 0,

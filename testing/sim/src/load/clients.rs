@@ -74,6 +74,8 @@ pub(super) struct Request {
     transaction: Transaction,
     /// Whether `transaction` is the read that begins an optimistic transfer.
     writes_next: bool,
+    /// When its token was first sent.
+    token_sent_us: Option<u64>,
     node: NodeId,
     /// The try whose answer the client waits for.
     awaited: Option<Ticket>,
@@ -97,6 +99,7 @@ impl Request {
             first_node: node,
             transaction,
             writes_next: false,
+            token_sent_us: None,
             node,
             awaited: None,
         }
@@ -321,6 +324,8 @@ impl Clients {
         request.awaited = world.submit(request.node, request.transaction.clone());
         let Some(ticket) = request.awaited else { return self.back_off(number, world.now_us()) };
         let writes = request.transaction.writes();
+        world.checkers.history.calls[ticket as usize].first_sent_us =
+            writes.then(|| *request.token_sent_us.get_or_insert(world.now_us()));
         self.tries.insert(
             ticket,
             Try { request: number, node: request.node, writes, sent_us: world.now_us(), replied_us: None },

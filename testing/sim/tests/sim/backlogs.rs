@@ -1,6 +1,7 @@
 //! Requests wait at their delegates, where they hold nothing, and queues at leaders stay short.
 
 use skein_protocol::{Order, Settings};
+use skein_sim::sessions::Sessions;
 use skein_sim::world::{Conditions, Device};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -282,4 +283,31 @@ fn a_leaders_own_clients_do_not_wait_for_its_store() -> TestResult {
         cluster.committed_after_us(write)?;
     }
     Ok(())
+}
+
+/// After an outage, blocks for a hot pair of keys keep being resent, at twice the rate that it can take. A new one comes now and then.
+#[test]
+fn new_requests_pass_a_backlog_of_resends() -> TestResult {
+    let (mut cluster, mut sessions) =
+        (TestCluster::with_delay(settings(2), 4 * DELAY_US)?, Sessions::default());
+    let (mut new, mut resent) = (Vec::new(), Vec::new());
+    sessions.run(&mut cluster.world, 1_000_000)?;
+    for name in ["s1a", "s1b", "s1c"] {
+        cluster.world.pause(node(name)?, 1_000_000);
+    }
+    for step in 0..1_200 {
+        let (is_new, now_us) = (step % 25 == 0, cluster.world.now_us());
+        let client = sessions.connect(&cluster.world, node(["s0b", "s0c"][step % 2])?);
+        let sent_ms = now_us / 1_000 - if is_new { 0 } else { 900 };
+        sessions.send(client, &format!("MULTI\r\nONCE {step} SENT {sent_ms}\r\nMSET a 1 b 1\r\nEXEC\r\n"));
+        if is_new { &mut new } else { &mut resent }.extend((step >= 700).then_some((client, now_us)));
+        sessions.run(&mut cluster.world, 2_000)?;
+    }
+    let took_ms = |(client, sent_us): (_, u64)| {
+        let reply = sessions.replies(client).last().filter(|reply| reply.text.starts_with("*2"))?;
+        Some((reply.at_us - sent_us) / 1_000)
+    };
+    let waits_ms = Vec::from_iter(new.into_iter().rev().skip(2).map(took_ms));
+    ensure(waits_ms.iter().all(|wait_ms| wait_ms.is_some_and(|ms| ms < 80)), waits_ms)?;
+    ensure(resent.into_iter().filter_map(took_ms).count() > 50, "the resends starve")
 }

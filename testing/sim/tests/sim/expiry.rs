@@ -52,3 +52,24 @@ fn writers_that_outrun_expiry_are_slowed() -> TestResult {
     let (most, took_us) = flood(8, 32)?;
     ensure(most < 1_000, (most, took_us))
 }
+
+#[test]
+fn due_keys_in_doubt_hold_up_neither_writers_nor_expiry() -> TestResult {
+    let mut settings = settings(2);
+    settings.limits.expired_at_once = 1;
+    let mut cluster = TestCluster::new(settings)?;
+    let sets = |rest| Vec::from_iter((0..40).map(|number| format!("set due{number}x0 {rest}"))).join(", ");
+    cluster.call("s0a", &format!("{}, set x1 a", sets("old for 1000")))?;
+    cluster.ask("s0a", &format!("{}, set x1 b", sets("new")))?;
+    cluster.run(DELAY_US)?;
+    for name in ["s1a", "s1b", "s1c"] {
+        cluster.world.pause(node(name)?, 60_000_000);
+    }
+    cluster.run(2_000_000)?;
+    for _ in 0..250 {
+        cluster.call("s0a", "set x0 a for 100")?;
+    }
+    cluster.run(1_000_000)?;
+    let left = cluster.world.stored_deadlines(node("s0a")?);
+    ensure(left == 40, left)
+}

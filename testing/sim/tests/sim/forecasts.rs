@@ -91,6 +91,16 @@ fn a_script_commits_however_its_delay_varies() -> TestResult {
     Ok(())
 }
 
+/// An open bug: `journal/bugs/script-misses-its-time.md`.
+#[test]
+#[should_panic(expected = "the script is refused")]
+fn also_if_it_varies_by_more_than_a_leader_waits() {
+    let mut cluster = with_seat(1).unwrap();
+    let script = cluster.eval("s0b", SCRIPT, &["seat0".into(), "log1".into()]).unwrap();
+    run_late(&mut cluster, script, |attempt| [0, 300][attempt % 2]).unwrap();
+    assert!(cluster.outputs(script).is_some(), "the script is refused");
+}
+
 /// The deadline that it was shown has passed when it holds its locks, which must not be taken for a conflict.
 #[test]
 fn a_script_that_pins_a_lifetime_shorter_than_its_delay_finds_its_time() -> TestResult {

@@ -133,10 +133,13 @@ fn a_withdrawal_outlives_its_leader_and_the_loss_of_its_notice() -> TestResult {
 
 #[test]
 fn a_withdrawal_that_is_lost_with_its_leader_counts_for_nothing() -> TestResult {
-    for ago_ms in moments_ms() {
+    // After the shorter outage the successor has no cause to withdraw.
+    for (ago_ms, (down_ms, cut_ms)) in
+        moments_ms().flat_map(|ago_ms| [(ago_ms, (2_000, 450)), (ago_ms, (650, 350))])
+    {
         let mut stage = Stage::new("s0a", false, ago_ms)?;
-        stage.pause(&FAILING, 2_000)?;
-        stage.run(450)?;
+        stage.pause(&FAILING, down_ms)?;
+        stage.run(cut_ms)?;
         let others = ["s0b", "s0c", "s1a", "s1b", "s1c"];
         stage.cut(&["s0a"], &others, 1_000)?;
         stage.cut(&others, &["s0a"], 1_000)?;

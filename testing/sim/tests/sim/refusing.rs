@@ -105,12 +105,7 @@ fn only_the_first_write_after_a_silence_pays_a_round_trip() -> TestResult {
 
 /// A stall of all links between two shards looks like distance at first.
 #[test]
-#[should_panic(expected = "the refusal is late")]
-fn a_stall_before_a_failure_delays_no_refusal() {
-    fail_after_a_stall().unwrap();
-}
-
-fn fail_after_a_stall() -> TestResult {
+fn a_stall_before_a_failure_delays_no_refusal() -> TestResult {
     let (failing, requests) = (["s0a", "s0b", "s0c"], ["get x0", "get x0, get x1", "set x0 a, set x1 a"]);
     for (stall, calm) in [(0, 0), (200, 0), (200, 3), (200, 20), (200, 1_200)] {
         for (steps, has_token) in
@@ -127,7 +122,6 @@ fn fail_after_a_stall() -> TestResult {
             let ticket = cluster.ask_under(token, "s1a", steps)?;
             cluster.run(500 * DELAY_US)?;
             let reply = cluster.world.reply(ticket);
-            assert!(reply.is_some(), "the refusal is late");
             ensure(reply == Some(&Err(Refusal::Unreachable(0))), (stall, calm, steps, has_token, reply))?;
         }
     }
@@ -144,12 +138,7 @@ fn token(cluster: &TestCluster) -> TestResult<Token> {
 
 /// Here the shard that has stalled goes on answering, and only its disks hang. The other leader then gives the flush up.
 #[test]
-#[should_panic(expected = "the refusal is late")]
-fn a_stall_lengthens_no_deadline() {
-    hang_after_a_stall().unwrap();
-}
-
-fn hang_after_a_stall() -> TestResult {
+fn a_stall_lengthens_no_deadline() -> TestResult {
     for (delegate, stall) in [("s1a", 250), ("s1b", 170), ("s1b", 250), ("s1c", 330)] {
         let mut cluster = TestCluster::new(settings(2))?;
         cluster.run(1_000 * DELAY_US)?;
@@ -162,8 +151,20 @@ fn hang_after_a_stall() -> TestResult {
         let ticket = cluster.ask_under(Some(token(&cluster)?), delegate, "flush")?;
         cluster.run(800 * DELAY_US)?;
         let reply = cluster.world.reply(ticket);
-        assert!(reply.is_some(), "the refusal is late");
         ensure(matches!(reply, Some(Err(_))), (delegate, stall, reply))?;
     }
     Ok(())
+}
+
+/// An open bug: `journal/bugs/full-shard-refuses-removals.md`.
+#[test]
+#[should_panic(expected = "DiskFull")]
+fn a_full_shard_gives_a_large_value_to_a_block_that_writes_elsewhere() {
+    let mut cluster = TestCluster::new(settings(2)).unwrap();
+    cluster.call("s0a", &format!("set x0 {}", "v".repeat(25_000))).unwrap();
+    for name in ["s0a", "s0b", "s0c"] {
+        cluster.world.fill_disk(node(name).unwrap(), 100_000 * DELAY_US);
+    }
+    cluster.run(1_100 * DELAY_US).unwrap();
+    cluster.call("s1a", "get x0, set n1 a").unwrap();
 }
