@@ -243,7 +243,10 @@ impl Replica {
     pub fn handle_due(&mut self, due: Vec<Due>, has_deadlines: bool) {
         let Self { scheduler, mover, .. } = self;
         self.active_expiry.on_found(due, has_deadlines, |due| {
-            scheduler.iter().for_each(|scheduler| mover.keep_unserved(due, scheduler))
+            if let Some(scheduler) = scheduler {
+                mover.keep_unserved(due, scheduler);
+                scheduler.leave_obstructed(due);
+            }
         });
     }
 

@@ -182,6 +182,15 @@ mod tests {
         assert_eq!(turns, [long, long, brief("ordinary"), brief("next runaway")]);
     }
 
+    /// An open bug: `journal/bugs/runaways-get-long-scripts-refused.md`.
+    #[test]
+    #[should_panic(expected = "Refuse")]
+    fn a_long_run_outlasts_the_runaways_before_it() {
+        let mut queues = Queues { threads: 2, long_runs: 1, ..Queues::new(2) };
+        queues.long.push_back((0, "honest"));
+        assert_eq!(queues.next(1_000_000), Some((Turn::Long, "honest")));
+    }
+
     #[test]
     fn a_brief_run_may_wait_longer_than_a_long_one() {
         let mut queues = Queues { threads: 4, long_runs: 2, ..Queues::new(2) };

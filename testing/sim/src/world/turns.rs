@@ -107,6 +107,7 @@ impl World {
         if self.conditions.are_clients_impatient || now_us < self.process(node).impatient_until_us {
             request.mark_impatient();
         }
+        request.set_age(self.checkers.history.calls[ticket as usize].first_sent_us.map(|us| now_us - us));
         self.admit_prepared(node, ticket, request)
     }
 
