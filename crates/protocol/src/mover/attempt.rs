@@ -11,7 +11,7 @@
 use skein_data::{Answer, Control, ControlOp, Export, Handover, Key, Level, MoveId, Output, Rejection, Rows};
 use skein_format::DRIFT;
 
-use super::loads::Loads;
+use super::loads::{Loads, is_passing};
 use super::{Errand, Reading, Tools};
 use crate::context::Context;
 use crate::delivery::Changes;
@@ -44,8 +44,10 @@ pub(super) struct Attempt {
     /// 0 until the move has begun.
     id: MoveId,
     phase: Phase,
-    /// The `Begin`, `Seal` or `Flip` that is in flight.
+    /// The control that is in flight beside the loads.
     awaited: Option<Errand>,
+    /// What that does, if it only prepares the target. Like a load, it is then sent again if it is given up.
+    preparation: Option<ControlOp>,
     loads: Loads,
     margin_ms: u64,
     shift_ms: i64,
@@ -97,6 +99,7 @@ impl Attempt {
             id: 0,
             phase: Phase::Beginning,
             awaited: None,
+            preparation: None,
             loads: Loads::default(),
             margin_ms: margin_ms.max(MARGIN_DEADLINES * cx.timing.refuse_us / 1_000 / DRIFT),
             shift_ms: 0,
@@ -128,7 +131,10 @@ impl Attempt {
             return Ok(Some(MoveReport { last: self.handover.last, pause_us, ..self.report }));
         }
         if let Some(answer) = answer {
-            self.on_answer(answer.map_err(MoveError::Refused)?)?;
+            match self.preparation.take().filter(|_| answer.as_ref().is_err_and(is_passing)) {
+                Some(action) => self.send(action, tools),
+                None => self.on_answer(answer.map_err(MoveError::Refused)?)?,
+            }
         }
         // A shard leaves only once it has cancelled its side of the move, and it may never answer again.
         if !tools.env.cx.settings.slots.is_active(self.handover.to) {
@@ -137,6 +143,7 @@ impl Attempt {
         if now_us > self.deadline_us {
             return Err(MoveError::TooSlow);
         }
+        let slots = &tools.scheduler.slots;
         if self.id == 0 && self.awaited.is_none() && slots.ownership.state().moving.is_none() {
             self.send(ControlOp::Begin, tools);
         } else if self.id > 0 && slots.last_begun >= self.id {
@@ -167,6 +174,8 @@ impl Attempt {
     }
 
     fn send(&mut self, action: ControlOp, tools: &mut Tools) {
+        self.preparation =
+            matches!(action, ControlOp::Record(_) | ControlOp::LastFlush(..)).then(|| action.clone());
         self.awaited = Some(tools.send(Control { handover: self.handover, action }));
     }
 

@@ -14,6 +14,11 @@ const WINDOW: usize = 4;
 /// A copy that meets queues goes no slower than its rate divided by this.
 const MAX_SLOWDOWN: u64 = 8;
 
+/// Whether the target was only slow or busy, so that the move goes on.
+pub(super) fn is_passing(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Blocked | Refusal::Overloaded)
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Loads {
     /// How many the target is known to have.
@@ -66,7 +71,7 @@ impl Loads {
         for (errand, number, sent_ms, sent_us) in std::mem::take(&mut self.sent) {
             let answer = tools.answer(errand).transpose();
             // It is sent again, which its number makes safe. The attempt's own deadline ends that.
-            if matches!(answer, Err(Refusal::Blocked | Refusal::Overloaded)) {
+            if answer.as_ref().is_err_and(is_passing) {
                 self.is_out_of_order = true;
                 continue;
             }

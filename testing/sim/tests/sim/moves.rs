@@ -58,6 +58,26 @@ fn a_target_records_changes_although_every_tick_is_lost() -> TestResult {
     ensure(cluster.world.has_recorded_all(1), "the target records nothing")
 }
 
+/// The followers' acks of that step are lost, and no resend comes before its deadline.
+#[test]
+fn a_move_goes_on_if_the_step_that_has_its_target_record_is_given_up() -> TestResult {
+    let mut settings = settings(2);
+    settings.timing.retry_us = 2 * settings.timing.refuse_us;
+    let mut cluster = TestCluster::new(settings)?;
+    cluster.world.follow_changes();
+    cluster.world.tick(node("s0a")?);
+    cluster.run(10 * DELAY_US)?;
+    order(&mut cluster, "s0a", "n0", 1)?;
+    cluster.run_until("s0a", "action: Record")?;
+    for follower in ["s1b", "s1c"] {
+        cluster.world.cut(node(follower)?, node("s0a")?, 500 * DELAY_US);
+    }
+    cluster.run_until("s0a", "ends its order")?;
+    ensure(matches!(cluster.world.move_results(), [Ok(_)]), cluster.world.move_results())?;
+    let attempts = cluster.lines.iter().filter(|line| line.text.contains("action: Record")).count();
+    ensure(attempts == 2, attempts)
+}
+
 #[test]
 #[should_panic(expected = "a write to a moving slot took")]
 fn a_write_to_a_moving_slot_takes_at_most_twice_as_long() {
@@ -476,4 +496,26 @@ fn a_shard_serves_nothing_before_it_has_adopted_a_required_move() -> TestResult 
     cluster.run(3_000 * DELAY_US)?;
     let outputs = tickets.map(|ticket| cluster.outputs(ticket));
     ensure(outputs == [None, None], outputs)
+}
+
+/// An open bug: `journal/bugs/gossip-link-starts-a-search.md`.
+#[test]
+#[should_panic(expected = "has no business sending")]
+fn a_node_does_not_look_for_a_leader_that_it_has_only_told_of_a_move() {
+    let play = || -> TestResult {
+        use skein_sim::world::{Conditions, World};
+        let (mut cluster, stranger) = (TestCluster::new(settings(3))?, node("s2a")?);
+        // Unlike the usual one, this world's leaders have not been introduced.
+        cluster.world = World::new(settings(3), Conditions::exact(DELAY_US), 0, 0);
+        cluster.run(100 * DELAY_US)?;
+        ensure(move_slot(&mut cluster, "s0a", "n0", 1)?.is_ok(), "the move")?;
+        cluster.run(500 * DELAY_US)?;
+        cluster.world.crash(stranger, 0);
+        for name in ["s0a", "s1a"] {
+            cluster.ask(name, "set x0 a, set x1 a")?;
+            cluster.world.hint_lost(node(name)?, stranger, 1);
+        }
+        cluster.run(100 * DELAY_US)
+    };
+    play().unwrap();
 }
