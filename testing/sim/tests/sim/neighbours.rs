@@ -117,15 +117,17 @@ fn the_neighbours_of_a_write_to_a_leader_without_followers_go_through() -> TestR
 
 #[test]
 fn a_withdrawal_outlives_its_leader_and_the_loss_of_its_notice() -> TestResult {
-    for (ago_ms, deaf_ms) in moments_ms().flat_map(|ago_ms| [(ago_ms, 800), (ago_ms, 4_500)]) {
+    let (both, delegate) = (&["s1b", "s2a"][..], &["s1b"][..]);
+    let cuts = [(both, 800), (both, 3_000), (delegate, 800), (delegate, 4_500)];
+    for (ago_ms, (deaf, deaf_ms)) in moments_ms().flat_map(|ago_ms| cuts.map(|cut| (ago_ms, cut))) {
         let mut stage = Stage::new("s1b", false, ago_ms)?;
         stage.pause(&FAILING, 2_000)?;
-        stage.cut(&["s0a", "s0b", "s0c"], &["s1b"], deaf_ms)?;
+        stage.cut(&["s0a", "s0b", "s0c"], deaf, deaf_ms)?;
         stage.run(700)?;
         stage.cluster.world.crash(node("s0a")?, 0);
         stage.run(700)?;
         stage.count("b")?;
-        stage.run(2_000)?;
+        stage.run(deaf_ms.saturating_sub(3_000))?;
         stage.settle()?;
     }
     Ok(())
@@ -306,4 +308,14 @@ fn a_withdrawn_pop_is_refused_and_takes_nothing() -> TestResult {
         was_partial |= popped[0] < 30 && popped[1] == 30;
     }
     ensure(was_partial, "no pop was withdrawn")
+}
+
+/// An open bug: `journal/bugs/pops-run-singly-after-a-failure.md`.
+#[test]
+#[should_panic(expected = "the pops run one by one")]
+fn pops_share_transactions_again_once_their_shard_is_back() {
+    let pushes = ["b", "a"].map(|key| format!("RPUSH {key}{}\r\n", " x".repeat(30))).concat();
+    let mut stage = Stage::sending("s1b", &(pushes + &"BLPOP b 0\r\nBLPOP a 0\r\n".repeat(30)), 36).unwrap();
+    stage.pause(&FAILING, 1_000).and_then(|()| stage.run(4_000)).unwrap();
+    assert_eq!(stage.sessions.replies(stage.client).len(), 62, "the pops run one by one");
 }
