@@ -413,19 +413,69 @@ The model took that error to mean that no two slots shared a shard, and so expec
 
 Runs with many lifetimes are paced as on a crowded machine again, in every other 4,096 seeds, which leaves the sample of their coverage floor as it was. The slow test of hostile Lua is no longer ignored. CI upgrades from the real previous release.
 
-## Mutants that newer rules hid
+## Looser at 9eb8b195, and restored
 
-`DirectWriteIsReleasedEarly` and `EmptyLearnerJoinsAnUnsafeRecovery` survived once a second rule covered each, so they take that out too. `LoadInAnyOrder` made one seed of its test panic, which is no verdict, so the seeds catch it now.
+Two model reviews found these among the tests that had changed since 86ba6698. A model that wrote none of them restored them. With moves, the reference model still accepts the error about two clocks one script late.
 
-## Looser at 9eb8b195, and not yet restored
+| What was looser | Now |
+| --- | --- |
+| Parity mended random damage | `skein-lab check`, the cluster test and both simulators spoil the parity too. Damage that it mends comes on top. |
+| `assert_within_limits` exempted scripts at every level | Only from level 3. That failed at once, on a run at its limit: the step that says so is its 10,001st, as in 0.2.0. That step and the mark of `TIME` do not count. |
+| `DirectWriteIsReleasedEarly` took out a second rule | That rule made the node hang up, and **the simulator excused every hang-up.** It now does so only beside a twin, a successor or a shard that leaves. |
+| So did `EmptyLearnerJoinsAnUnsafeRecovery` and `DeadWaitersAreWokenOneByOne` | The first one's test runs at level 2 too. The second has a stuck frontend whose node answers pings. |
+| Crowds of counting scripts had only a test in memory | Three crowds run on real processes at levels 2 and 3, and none of their scripts may wait in line. A busy machine may refuse them, which the former scripts forbade. |
+| Two tests of withdrawals | One has its first staging and wait again, beside the later one. The first staging of the pops ended before its fault, and their longer wait hid [an open bug](bugs/pops-run-singly-after-a-failure.md). |
+| The expected failures in `refusing.rs` stopped at their first late case | Their bug is fixed, so every case runs. |
+| A spare's unit; a peer's port; a large stream in Redis | The first counts successors again. Without root or Redis the others say that they are skipped, and fail in CI. |
 
-Two model reviews read the tests that changed since 86ba6698. They accepted the correction of the model's two clocks, though an error that comes one script late now passes with moves. They found these looser:
+`LoadInAnyOrder` made one seed of its test panic, which is no verdict, so the seeds catch it. `AnswersCauseFurtherQuestions` and `ShardsChangeBeforeARestore` are new, for rules that had no mutant.
 
-- Parity mends the bits that `skein-lab check` flips, so that seldom needs a peer's repair. The simulators' random rot needs one only four times in five.
-- `cold_overload.rs` resends after a closed connection, so nothing asserts that every request gets a reply.
-- The tests of inherited transactions begin with a larger margin, and none has the former staging. The test of a full shard's reserve floods neither `HDEL` nor `DEL` under new tokens.
-- `assert_within_limits` exempts scripts from the count of steps below level 3 too.
-- The two expected failures in `refusing.rs` stop at their first late case, so they do not guard the cases that pass.
-- Two mutants now take out two rules each.
-- The tests of the saved rejection, the cluster-mode scan and `PUBLISH`'s count pin what is not fixed. The crowds of counting scripts have only a test in memory.
-- The test of paced restarts no longer forbids refusals. Two tests of withdrawals wait longer than they first did.
+### Tests that had not been seen to fail
+
+- **Files that are moved in.** Each of five parts of that fix was taken out alone. Four were caught. The test of overwritten tables had become empty when tables got new numbers, so there is a new one.
+- **Forced starts.** The two assertions fail without their fix, but check only an error's text. A new test loses the write beside an old disk. Staging the other case showed [that the fix was incomplete](bugs/forced-shard-overlooks-lost-disks.md#attempts-that-failed).
+
+## Speed on a busy machine
+
+A control thread that sleeps misses starvation, and a bystander's slow write may be Skein's own fault. [`hindrance.rs`](../testing/check/src/hindrance.rs) also asks the kernel how long each thread waited for a core.
+A time is *calm* if no wake-up or sync took over 20 ms, and no thread lost more than that in a quarter of a second.
+
+- `skein-lab fuzz --if-calm` holds a round to 250 ms and no election if it and the one before were calm. It says how many it judged. At a load of 40 that was none of 18, although they had no election and waited at most 159 ms.
+- The race for a stock allows no refusal if it was calm. Otherwise its former excuses apply, so it is still looser than at first.
+- `scripts/load-balancer --if-calm` holds each wait to 2 s, less the time for which the kernel reports pressure meanwhile.
+
+## Older exceptions, reviewed again
+
+| Exception | Verdict |
+| --- | --- |
+| A key was alive if any shard's copy was | **Restored.** Only the shards that can have owned it count, by a model of flips that shares no code with the product. |
+| Most tests of old disks met no seal | **Restored** in the simulator, where those that restart one shard's replicas from copies run a second time beneath their seals. On real processes only `seals.rs` does so. |
+| Order of the keys that a script takes; `SET PX` beside a paused leader; crowded pacing; the slow test of Lua | Restored before. The first went with 412b4c8f, and the second takes exactly 2 delays again. The floor on spans is still counted on seeds that are not crowded. |
+| Verdicts on controls come from the product | As strict. That checker asks only whether a verdict is stable, of every part alike. The reference model judges the answers. |
+| Genuineness for walks, ticks and `NotLeader` | Kept. Each is tied to a sender that has business there, and no transaction's part, proposal or vote is excused. |
+| Fewer faults beside a twin | Kept. The faults that are left out spoil a majority, for which a wait is promised. |
+| Distant `TTL`s | Still looser: 9 times the distance if a `TTL` changes meanwhile, in place of 7. |
+| The planted lie, the hoarding clients and the power cuts | As strict. Each failure had a cause that was mended, and no assertion changed. |
+| Two unchecked corrections of [the recorder](promise-check.md#faults-of-the-recorder) | By their description, one is stricter, since rounds now rebalance. The other stops a server that is cut off for good, whose writes in doubt may wait. |
+
+## Promises, staged again
+
+- **An old id on a new machine.** The warning that this loses commits dates from before [epochs](epochs.md). A test has the old machine wake, restart or reboot, with the new one's clock right or behind, while each peer runs, reboots, or has an empty or an old disk. None of its 90 cases within the tolerance gives a stale read.
+- **A seal that survives elsewhere.** A test loses a write with one old copy, after a confirmation beside the seal's absent keeper. It loses none once the keeper has heard either peer. Keeper and copy see only a planned reboot, so the sole cure is to refuse that confirmation.
+  A dead keeper would then need an unsafe recovery, with the same risk. The exception stays, and so does that for [unused founders](bugs/former-config-revives-unused-founders.md), which has its own test.
+- **Clocks.** A leader whose timers have stood still answers nothing alone. Lifetimes always rested on monotonic clocks, and `TIME` was always a node's wall clock, so the promises say no less than they did.
+- **Two histories, and small clients in a flood,** are promised again. `histories/lost_commits.rs` and the fuzzer's bystanders stage them.
+
+## Tests that changed since 3119a10d
+
+A model review that wrote none of these changes read them, and ran nothing.
+
+**Looser:**
+
+- `cold_reads_never_stall_an_event_loop` sends 5 waves, where it sent 20 while it was expected to fail.
+- The checkpoint of inherited replies is measured with a reply that grows, and after a longer wait, in place of the former staging.
+- The tests of exports skip blank lines at either end, and the failed write of a change log has another size.
+- The rolling restart that forbids refusals keeps its load and assertions, but runs alone, and so no longer meets other tests' load.
+
+**As strict:** `a_blocked_reader_gets_an_entry_that_is_trimmed_at_once` now supplies the kept entry itself, and the simulator tests that a leader keeps it. A replaced node closes its connections as a stopping one does, so one case serves for both.
+The rest follow changed code or add cases. `cold_overload.rs` demands every reply again, and the list of failing load seeds only shrank.

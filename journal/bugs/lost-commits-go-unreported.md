@@ -17,7 +17,7 @@ exact: every later leader has a block that a majority has acked, and there are n
 
 ## Test
 
-`testing/sim/tests/sim/histories.rs`: `lost_commits_are_reported_however_the_shard_has_gone_on`.
+`testing/sim/tests/sim/histories/lost_commits.rs`: `lost_commits_are_reported_however_the_shard_has_gone_on`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ A replica that has saved a block, and has never learned that it was committed, s
 
 ## Test
 
-`testing/sim/tests/sim/histories.rs`: `a_follower_keeps_a_commit_that_its_leader_lacks_and_tells_its_host`, `a_new_leaders_first_block_does_not_replace_a_commit`,
+`testing/sim/tests/sim/histories/lost_commits.rs`: `a_follower_keeps_a_commit_that_its_leader_lacks_and_tells_its_host`, `a_new_leaders_first_block_does_not_replace_a_commit`,
 `a_restarted_replica_keeps_a_commit_that_its_peers_lack_and_waits` and
 `the_history_that_a_majority_has_committed_goes_on_whoever_is_elected`. `crates/cli/tests/cluster/histories.rs`: `a_follower_keeps_the_last_copy_of_a_commit_in_quarantine`.
 

@@ -19,7 +19,7 @@ The node also asks again when it first sees a commit under a later ballot, since
 
 `a_lost_question_is_repeated_once_the_later_leader_has_committed` in `crates/protocol/src/multicast/regression.rs`. It fails without the fix. The cluster test is unchanged.
 
-`and_although_the_question_or_its_answer_is_lost` in `testing/sim/tests/sim/histories.rs` fails without the timer.
+`and_although_the_question_or_its_answer_is_lost` in `testing/sim/tests/sim/histories/lost_commits.rs` fails without the timer.
 
 ## Cost
 

@@ -5,6 +5,7 @@ use skein_protocol::{Settings, Ticket};
 use skein_sim::world::{Conditions, Device, Topic};
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
+use crate::unchecked::{UncheckedCluster, nodes};
 
 const MS: u64 = 1_000;
 
@@ -121,4 +122,16 @@ fn a_recovering_replica_asks_for_its_leader_only_by_a_timer() -> TestResult {
         has_asked |= questions > 0;
     }
     ensure(has_asked, "no question")
+}
+
+/// Its monotonic clock misses the sleep, so none of its timers has run out when it wakes.
+#[test]
+fn a_leader_whose_timers_have_stood_still_answers_nothing_alone() {
+    let (mut cluster, all) = (UncheckedCluster::new(settings(1)), nodes(0, "abc"));
+    assert!(cluster.set(all[0], &[0], "old", 1_000));
+    cluster.isolated.insert(all[0]);
+    cluster.suspend(&all[..1], 3_000, 0);
+    assert!(cluster.set(all[1], &[0], "new", 20));
+    assert_eq!(cluster.reads(all[0], "new"), None);
+    assert!(!cluster.set(all[0], &[0], "lost", 1_000));
 }
