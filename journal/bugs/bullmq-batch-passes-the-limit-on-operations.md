@@ -25,5 +25,5 @@ The largest script has about six times as many operations, and takes its leader 
 
 ## A script with too many keys held up its shard
 
-A model testing limits found that `EXPIRE` on 22,000 keys made a bystander wait 0.29 to 0.39 s. A key takes a leader far longer than a further step on it. So a script may have no more keys than a block, which is 10,000.
+A model testing limits found that `EXPIRE` on 22,000 keys made a bystander wait 0.29 to 0.39 s. A key takes a leader far longer than a further step on it. So a script may have no more keys than a block, which is 10,000. With 9,000 the wait was 0.10 to 0.19 s, in a debug build.
 `a_script_has_no_more_keys_than_a_block` in `crates/commands/tests/session/scripts.rs` tests that.

@@ -23,6 +23,8 @@ each leader checks that no other key has matched since the watch began. If it ca
 | Let a watch forget a key once that is deleted | A key that is renamed to a shard which has checked already would be missed on both. |
 
 The first version answered a script that did nothing but call `KEYS` with an empty list: it had read no record, and so passed for confirmed.
+A model testing it found three more faults, which are fixed. A run on a wrong guess started a search, whose error or refusal was final. A resend searched before it asked its token. And any write dropped 17 patterns with one prefix.
+Names whose values together pass a script's limits are still too expensive, since the test that a key exists reads its record.
 
 ## Cost
 

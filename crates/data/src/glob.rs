@@ -13,6 +13,7 @@ const STATE_WORDS: usize = MAX_PATTERN_BYTES / 64 + 1;
 type States = [u64; STATE_WORDS];
 
 /// A compiled pattern.
+#[derive(Clone, Debug)]
 pub struct Glob {
     /// For each byte, the states that it takes to the next.
     steps: [States; 256],

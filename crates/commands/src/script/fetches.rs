@@ -2,12 +2,36 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::{Key, Op, SlotMap};
+use skein_data::script::{Expected, ScriptRun, seen_keys};
+use skein_data::{Key, Op, SlotMap, Step};
 
-use super::Execution;
 use super::run::Run;
+use super::{Attempt, Execution, Next, ScriptHost};
 
 impl Execution {
+    /// For a run that ends where it lacks a list of keys. A search needs every shard, so it waits until no guess has led there, and no token answers.
+    pub(super) fn prepare_search(
+        &mut self,
+        mut run: Run,
+        unknown_keys: &BTreeSet<Key>,
+        host: &dyn ScriptHost,
+    ) -> Next {
+        let probed = seen_keys(&run.steps).next().or(self.program.token.as_ref().map(|token| &token.key));
+        let probed = probed.map(|key| Key::data(key.name.clone()));
+        if run.first_guess(unknown_keys).is_some() {
+            run.ask_for(|key| unknown_keys.contains(key));
+        } else if let Some(key) = probed.filter(|_| !self.read_cache.listings.has_probed) {
+            self.read_cache.listings.has_probed = true;
+            let stale = [Op::Exists, Op::Expect(Expected::Unknown)];
+            run.steps.splice(..0, stale.map(|op| Step { position: 0, key: key.clone(), op }));
+        } else {
+            let request = self.read_cache.listings.search(&run.patterns.lacking).expect("it lacks a list");
+            return Next::Commit(Attempt { script_run: Some(ScriptRun::default()), ..request.into() });
+        }
+        let attempt = self.attempt(run, unknown_keys, host);
+        self.commit(attempt, host)
+    }
+
     /// Has a run that has guessed also fetch what the next runs are likely to need.
     pub(super) fn fetch_ahead(&self, run: &mut Run) {
         let whole = |key| Some((Op::read_all(self.read_cache.better_fetched_whole(&key)?), key));

@@ -23,6 +23,8 @@ pub(super) struct Listings {
     found: BTreeMap<Blob, (u64, BTreeSet<Blob>)>,
     pub size_bytes: usize,
     search: Option<Search>,
+    /// Shards have been asked about the token, and about what a run has read on its way to `KEYS`.
+    pub has_probed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,7 +83,9 @@ impl Listings {
                 return true;
             }
             // A check has failed, or slots have moved.
-            (Answer::Stale(snapshots), _) if snapshots.is_empty() => *self = Self::default(),
+            (Answer::Stale(snapshots), _) if snapshots.is_empty() => {
+                *self = Self { has_probed: self.has_probed, ..Self::default() }
+            }
             _ => {}
         }
         false
@@ -123,8 +127,10 @@ impl Listings {
 pub(super) struct Patterns {
     /// Those whose checks are among its steps.
     checked: BTreeSet<Blob>,
-    /// Those that nobody has searched for. If there are any, the run must not be sent.
+    /// Those that nobody has searched for. If there are any, the run must not commit.
     pub lacking: BTreeSet<Blob>,
+    /// How many steps came before the first of those.
+    pub lacking_at: Option<usize>,
 }
 
 impl Patterns {
@@ -148,6 +154,7 @@ impl Patterns {
             Some(Listing::Check { names, .. }) => candidates.extend(names.iter().cloned()),
             _ => _ = self.lacking.insert(pattern.clone()),
         }
+        self.lacking_at = self.lacking_at.or(check.is_none().then(|| recorder.steps()));
         recorder.charge(work_bytes as u64)?;
         let check =
             check.filter(|_| self.checked.insert(pattern.clone())).map(|it| step(position, &pattern, it));

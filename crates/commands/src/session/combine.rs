@@ -6,8 +6,10 @@
 //!   it is for units without conditions and tokens, which can only be rejected by an error, and seldom are.
 //! - A [**batch**](Transaction::batch) keeps them apart, and each gets its own answer. It is used as soon as one unit needs that.
 
+use std::collections::BTreeSet;
+
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{CollectionOp, Op, Step, StreamOp, Transaction};
+use skein_data::{CollectionOp, Key, Op, Step, StreamOp, Transaction};
 
 use crate::interpreter::Work;
 use crate::limits::{MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
@@ -82,6 +84,8 @@ fn adds_entry(op: &Op) -> bool {
 /// The units that have been chosen so far.
 pub(super) struct Combination<'a> {
     plans: Vec<&'a Plan>,
+    /// Those that they add to.
+    streams: BTreeSet<&'a Key>,
     traits: Traits,
     max_units: usize,
     steps: usize,
@@ -101,6 +105,7 @@ impl<'a> Combination<'a> {
         let clocks = FewClocks::new(host.slot_map());
         Self {
             plans,
+            streams: BTreeSet::new(),
             traits,
             max_units,
             steps: 0,
@@ -117,11 +122,13 @@ impl<'a> Combination<'a> {
         self.plans.len()
     }
 
-    /// Whether `plan` trims a stream, or deletes from one, after the units so far have added to any.
+    /// Whether `plan` trims a stream, or deletes from one, after the units so far have added to any, or removes one that they have added to.
     pub fn could_lose_entries_to(&self, plan: &Plan) -> bool {
         let removes =
             |step: &Step| matches!(on_stream(&step.op), Some(StreamOp::Trim(_) | StreamOp::Delete(_)));
-        self.traits.adds_entries && plan.steps().iter().any(removes)
+        let replaces =
+            |step: &Step| matches!(step.op, Op::Delete | Op::Set(_)) && self.streams.contains(&step.key);
+        self.traits.adds_entries && plan.steps().iter().any(|step| removes(step) || replaces(step))
     }
 
     /// Goes past the next entry of the pipeline, which is answered after the transaction.
@@ -149,6 +156,10 @@ impl<'a> Combination<'a> {
             return false;
         }
         self.plans.push(plan);
+        if unit.adds_entries {
+            self.streams
+                .extend(plan.steps().iter().filter(|step| adds_entry(&step.op)).map(|step| &step.key));
+        }
         (self.traits, self.entries) = (self.traits.union(unit), self.offered);
         true
     }

@@ -91,3 +91,30 @@ fn more_names_than_a_transaction_holds_are_an_error() {
         assert!(found.starts_with(reply), "{found}");
     }
 }
+
+#[test]
+fn no_search_is_made_for_a_call_that_only_a_wrong_guess_has_led_to() {
+    for guesses in [None, Some(Default::default())] {
+        let memory = &mut Memory { down: [0].into(), guesses, ..Memory::default() };
+        ask(memory, &["SET", "{a}", "1"]);
+        let first = "redis.call('ADD', '{c}', 1) if redis.call('GET', '{a}') then return 7 end";
+        assert_eq!(eval(memory, &listing(first, "*")), ":7");
+        memory.down.clear();
+        ask(memory, &["DEL", "{a}"]);
+        assert_eq!(eval(memory, &listing(first, "*")), "+{c}");
+        assert_eq!(ask(memory, &["INCRBY", "{c}", "0"]), ":2");
+    }
+}
+
+#[test]
+fn a_resend_gets_its_saved_answer_without_a_search() {
+    let mut memory = Memory::default();
+    for _ in 0..2 {
+        let mut session = Session::new(1);
+        session
+            .receive(b"MULTI\r\nONCE {a} SENT 0\r\nEVAL \"return #redis.call('KEYS', '*')\" 0\r\nEXEC\r\n");
+        memory.serve(&mut session);
+        assert!(session.output().ends_with(b":0\r\n"));
+        memory.down.insert(0);
+    }
+}

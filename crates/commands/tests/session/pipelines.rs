@@ -141,7 +141,7 @@ fn a_given_ttl_that_changes_at_once_shares_no_transaction_with_that_of_another_s
 
 #[test]
 fn a_blocked_reader_can_read_between_a_pipelines_addition_and_its_trim() {
-    for removal in ["XTRIM s MAXLEN 0", "XDEL s 1-1"] {
+    for removal in ["XTRIM s MAXLEN 0", "XDEL s 1-1", "DEL s", "SET s 1"] {
         let (mut memory, mut reader, mut writer) = (Memory::default(), Session::new(1), Session::new(2));
         reader.receive(b"XREAD BLOCK 0 STREAMS s 0\r\n");
         let (id, attempt) = reader.poll_request(&memory).unwrap();

@@ -15,10 +15,10 @@ use super::{Open, Scheduler};
 use crate::TxnId;
 use crate::context::Context;
 
-/// All watches are dropped once none has been asked for in this long, once they take this much memory, or if one name must be matched against more patterns than this.
+/// All watches are dropped once none has been asked for in this long, once they take this much memory, or if matching one name would take more work than this.
 const KEPT_US: u64 = 60_000_000;
 const MAX_BYTES: usize = 16 << 20;
-const MAX_PATTERNS_OF_A_NAME: usize = 16;
+const MAX_MATCHED_BYTES: usize = 32 << 10;
 
 /// Roughly what a watch and a name take besides their bytes.
 const WATCH_BYTES: usize = 1 << 10;
@@ -36,6 +36,8 @@ pub(super) struct KeyWatches {
 struct Watch {
     /// The leader's clock when it began.
     began: u64,
+    /// Most patterns are never needed, since no name with their prefix is written.
+    glob: Option<Box<Glob>>,
     /// The keys that match, each with the clock at its last write.
     written: BTreeMap<Blob, u64>,
 }
@@ -49,7 +51,7 @@ impl KeyWatches {
             self.all.entry(Glob::prefix(pattern).len()).or_default().entry(pattern.clone()).or_insert_with(
                 || {
                     self.bytes += WATCH_BYTES;
-                    Watch { began: proposal.counter, written: BTreeMap::new() }
+                    Watch { began: proposal.counter, glob: None, written: BTreeMap::new() }
                 },
             );
             if self.bytes > MAX_BYTES {
@@ -78,8 +80,10 @@ impl KeyWatches {
             let prefix = &name[..length];
             watches.range_mut(Blob::new(prefix)..).take_while(move |(pattern, _)| pattern.starts_with(prefix))
         });
-        for (pattern, watch) in concerned.by_ref().take(MAX_PATTERNS_OF_A_NAME) {
-            if Glob::new(pattern).matches(name) && watch.written.insert(name.clone(), clock).is_none() {
+        for (pattern, watch) in concerned.by_ref().take(MAX_MATCHED_BYTES / (NAME_BYTES + name.len())) {
+            self.bytes += if watch.glob.is_none() { size_of::<Glob>() } else { 0 };
+            let glob = watch.glob.get_or_insert_with(|| Glob::new(pattern).into());
+            if glob.matches(name) && watch.written.insert(name.clone(), clock).is_none() {
                 self.bytes += NAME_BYTES + name.len();
             }
         }

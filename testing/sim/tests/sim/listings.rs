@@ -82,3 +82,17 @@ fn of_two_scripts_that_find_no_key_and_create_one_only_one_commits() {
         assert!(answers.iter().any(|answer| matches!(answer, Answer::Stale(_))), "{apart_ms} ms apart");
     }
 }
+
+#[test]
+fn a_write_that_matches_none_of_many_patterns_spoils_no_list() {
+    let (mut cluster, pattern) = (UncheckedCluster::new(settings(2)), |user| format!("*:{user}").into());
+    let watches =
+        Vec::from_iter((0..100).map(|it| (Key::all(), Op::Listing(Listing::Watch(pattern(it)).into()))));
+    let ticket = submit(&mut cluster, (1, "b"), &watches);
+    let Some(Answer::Committed(outputs)) = cluster.answer(ticket, 1_000) else { panic!("no watch") };
+    let (_, Output::Integer(since)) = outputs[0] else { panic!("{outputs:?}") };
+    assert!(cluster.set(nodes(0, "a")[0], &[0], "b", 1_000));
+    let check = Listing::Check { pattern: pattern(0), since: since as u64, names: Vec::new() };
+    let ticket = submit(&mut cluster, (1, "b"), &[(Key::all(), Op::Listing(check.into()))]);
+    assert_eq!(cluster.answer(ticket, 1_000), Some(Answer::Committed(Vec::new())));
+}
