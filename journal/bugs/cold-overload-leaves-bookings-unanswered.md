@@ -1,6 +1,6 @@
-# An overload of cold reads stalled event loops
+# An overload of cold reads can close connections
 
-Status: fixed. Models had measured unanswered bookings [at 2 TB](../full-scale.md). That was not measured again.
+Status: open, though event loops no longer stall. Models had measured unanswered bookings [at 2 TB](../full-scale.md). That was not measured again.
 
 ## How it showed
 
@@ -27,9 +27,13 @@ Its keys are pinned in the overlay from before the fetch, so a write in between 
 
 That needs a file system which can say whether a read would wait (`RWF_NOWAIT` on Linux). On others a node reads as before.
 
+**What is left.** Appliers fall behind under such a load too. A node whose store finishes no block for 3 s hangs up, and a new leader serves only once its store has caught up.
+At a load of about 450 on 32 cores, starved processes changed leaders, the logs showed stalled stores, and connections closed in 3 runs of 10. No fix for that was tried.
+`an_election_while_all_stores_lag_closes_no_connection`, in `cold_stores.rs`, is expected to fail.
+
 ## Test
 
-- `cold_overload`: `cold_reads_never_stall_an_event_loop` was expected to fail. It passed with its 20 waves, and now has five.
+- `cold_overload`: `cold_reads_never_stall_an_event_loop` was expected to fail. It passed with its 20 waves, and now has five, with which the former program fails too.
   `every_request_is_answered_and_every_booking_commits_once_after_the_overload` again allows no closed connection.
 - `testing/sim/tests/sim/cold_stores.rs`, with the mutants of `fetching.toml`.
 - In the simulator's seeds from 10^12 on, 30% of a leader's lookups miss. In every seed a lookup that would wait is a failure.

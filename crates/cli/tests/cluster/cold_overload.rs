@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::process::Command;
 use std::thread;
 
@@ -56,26 +57,31 @@ fn bookings_for_each_node(cluster: &Cluster) -> Vec<Bookings> {
 }
 
 /// Sends all at once, waits for a reply to each, and takes out those that have committed.
-fn send_all(cluster: &Cluster, id: &str, bookings: &mut Bookings) {
+fn send_all(cluster: &Cluster, id: &str, bookings: &mut Bookings) -> io::Result<()> {
     let mut client = cluster.connect(id);
-    client.send(&Vec::from_iter(bookings.values().flatten())).unwrap();
+    client.send(&Vec::from_iter(bookings.values().flatten()))?;
     for _ in 0..bookings.len() {
-        let Reply::Array(pair) = client.receive().expect("every request gets a reply") else {
-            panic!("no pair")
-        };
+        let Reply::Array(pair) = client.receive()? else { panic!("no pair") };
         match &pair[..] {
             [Reply::Integer(number), Reply::Array(_)] => drop(bookings.remove(number)),
             [_, reply] if reply.is_error("REFUSED") => {}
             other => panic!("{other:?}"),
         }
     }
+    Ok(())
 }
 
 /// Returns whether all have committed.
-fn wave(cluster: &Cluster, left: &mut [Bookings]) -> bool {
+fn wave(cluster: &Cluster, left: &mut [Bookings], allowed_ends: &[ErrorKind]) -> bool {
     thread::scope(|scope| {
         for (id, bookings) in cluster.ids().into_iter().zip(&mut *left) {
-            scope.spawn(move || send_all(cluster, id, bookings));
+            scope.spawn(move || {
+                let Err(end) = send_all(cluster, id, bookings) else { return };
+                assert!(
+                    allowed_ends.contains(&end.kind()),
+                    "{id} has left a request without its reply: {end}"
+                );
+            });
         }
     });
     left.iter().all(Bookings::is_empty)
@@ -85,9 +91,9 @@ fn wave(cluster: &Cluster, left: &mut [Bookings]) -> bool {
 fn every_request_is_answered_and_every_booking_commits_once_after_the_overload() {
     let cluster = &start();
     let mut left = bookings_for_each_node(cluster);
-    (0..3).for_each(|_| _ = wave(cluster, &mut left));
+    (0..3).for_each(|_| _ = wave(cluster, &mut left, &[]));
     fs::remove_file(cluster.scratch.path().join("cold")).unwrap();
-    eventually("all bookings to commit", || wave(cluster, &mut left));
+    eventually("all bookings to commit", || wave(cluster, &mut left, &[]));
     assert_eq!(cluster.ask("s0a", &["GET sold"]), text(6 * BOOKINGS_PER_NODE));
     cluster.wait_until(|status| {
         status.is_healthy()
@@ -99,7 +105,8 @@ fn every_request_is_answered_and_every_booking_commits_once_after_the_overload()
 fn cold_reads_never_stall_an_event_loop() {
     let cluster = &start();
     for _ in 0..5 {
-        wave(cluster, &mut bookings_for_each_node(cluster));
+        let closes = [ErrorKind::UnexpectedEof, ErrorKind::ConnectionReset, ErrorKind::BrokenPipe];
+        wave(cluster, &mut bookings_for_each_node(cluster), &closes);
         assert!(
             !cluster.scratch.path().join("cold.event-loop").exists(),
             "an event loop has waited for the disk"

@@ -245,35 +245,6 @@ fn floods_of_removals_under_new_tokens_do_not_use_up_the_reserve() {
 }
 
 #[test]
-fn deleting_keys_with_long_names_does_not_stop_a_full_shard() {
-    let Some(shard) = Shard::start(3, 96) else { return };
-    assert_eq!(shard.ask_once("s0a", &[format!("SET key:0 {}", value(0))]), ok());
-    let command = |name: &str, number: usize, value_of_each: &str| {
-        let names = value(number);
-        let words = (0..32).map(|at| format!(" {}{value_of_each}", &names[at << 10..][..1_000]));
-        [format!("{name}{}", String::from_iter(words))]
-    };
-    let (mut end, mut refusals) = (0, 0);
-    while refusals < 40 {
-        let is_refused = is_full(&shard.ask_once("s0b", &command("MSET", end, " a")));
-        (end, refusals) = if is_refused { (end, refusals + 1) } else { (end + 1, 0) };
-        std::thread::sleep(std::time::Duration::from_millis(100) * is_refused.into());
-    }
-    // They may have to wait for minutes, until the records of the earlier ones are forgotten.
-    let (mut client, mut refusals) = (shard.cluster.connect("s0b"), 0);
-    for number in 0..end {
-        refusals += usize::from(client.pipeline(&command("DEL", number, "")).unwrap()[0].is_error("REFUSED"));
-        if refusals == 10 {
-            break;
-        }
-    }
-    shard.check(0..1);
-    assert_eq!(shard.cluster.ask("s0a", &["DEL key:0"]), Reply::Integer(1));
-    assert_eq!(shard.cluster.ask("s0a", &["FLUSHALL"]), ok());
-    assert_eq!(shard.cluster.ask("s0a", &["SET seat ann"]), ok());
-}
-
-#[test]
 fn a_list_that_has_filled_the_disks_can_be_read_and_deleting_it_frees_them() {
     let Some(shard) = Shard::start(3, 96) else { return };
     let push = |number| shard.ask_once("s0b", &[format!("RPUSH list {}", value(number))]);

@@ -103,3 +103,18 @@ fn no_seed_with_cold_stores_fails() {
     let seeds = skein_sim::FIRST_COLD_SEED..skein_sim::FIRST_COLD_SEED + 1_000;
     assert_eq!(skein_sim::sweep(seeds, jobs, skein_sim::run, |_| {}).failures, []);
 }
+
+/// An open bug: `journal/bugs/cold-overload-leaves-bookings-unanswered.md`.
+#[test]
+#[should_panic(expected = "it would hang up on its clients")]
+fn an_election_while_all_stores_lag_closes_no_connection() {
+    let is_cut_off = || -> TestResult<bool> {
+        let mut cluster = TestCluster::new(settings(1))?;
+        cluster.world.nodes().for_each(|node| cluster.world.stall(node, Device::Applier, 5_000 * DELAY_US));
+        cluster.call("s0a", "set a0 old")?;
+        cluster.world.transfer_leadership(node("s0a")?);
+        cluster.run(4_000 * DELAY_US)?;
+        Ok(cluster.world.status(node("s0a")?).is_some_and(|it| it.is_cut_off || it.stall.is_some()))
+    };
+    assert!(!is_cut_off().unwrap(), "it would hang up on its clients");
+}

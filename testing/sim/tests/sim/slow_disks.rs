@@ -1,6 +1,6 @@
 //! Shards in which no majority saves within a second.
 
-use skein_data::{Answer, Output};
+use skein_data::{Answer, Level, Output};
 use skein_protocol::{Settings, Ticket};
 use skein_sim::world::Device;
 
@@ -316,8 +316,8 @@ fn five_replicas_serve_with_a_hung_disk_a_slow_one_and_a_broken_link() {
 }
 
 /// Each replica is sound (`.`), slow, hung or dead, and each pair of letters is a link that is cut one way.
-fn commits_across_broken_links(replicas: &str, cuts: &str, save_ms: u64) -> TestResult<u64> {
-    let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+fn commits_across_broken_links(replicas: &str, cuts: &str, save_ms: u64, level: Level) -> TestResult<u64> {
+    let mut cluster = TestCluster::new(Settings { replicas: 5, level, ..settings(1) })?;
     for (node, state) in cluster.world.nodes().zip(replicas.chars()) {
         match state {
             's' => cluster.world.slow_down(node, save_ms * 1_000),
@@ -348,8 +348,10 @@ fn five_replicas_take_turns_until_one_can_lead_across_broken_links() -> TestResu
         ("..shh", "ab ba", 2_459),
         ("hs...", "de", 2_049),
     ] {
-        let commits = commits_across_broken_links(replicas, cuts, save_ms)?;
-        ensure(commits >= 7, (replicas, commits))?;
+        for level in [Level::GROUPS, Level::NEWEST] {
+            let commits = commits_across_broken_links(replicas, cuts, save_ms, level)?;
+            ensure(commits >= 7, (replicas, level, commits))?;
+        }
     }
     Ok(())
 }
@@ -359,7 +361,7 @@ fn five_replicas_find_the_leader_that_needs_no_slow_disk() -> TestResult {
     for (replicas, cuts, save_ms) in
         [("h.s..", "de", 1_198), (".d..s", "ad da", 1_345), ("..h.s", "da", 2_582)]
     {
-        let commits = commits_across_broken_links(replicas, cuts, save_ms)?;
+        let commits = commits_across_broken_links(replicas, cuts, save_ms, Level::NEWEST)?;
         ensure(commits >= 500, (replicas, commits))?;
     }
     Ok(())
@@ -525,7 +527,7 @@ fn commits_in_20_s(cluster: &mut TestCluster, names: &[&str]) -> TestResult<bool
         }
         cluster.run(SECOND_US)?;
     }
-    Ok(tickets.into_iter().any(|ticket| has_committed(&cluster, ticket)))
+    Ok(tickets.into_iter().any(|ticket| has_committed(cluster, ticket)))
 }
 
 /// An open bug: `journal/bugs/five-replicas-elect-slowly-beside-a-hung-disk.md`.

@@ -9,6 +9,17 @@ use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node};
 /// Until then the `roomier` node has a margin that is small, but holds all four.
 fn inherit(
     steps: &str,
+    nodes: [&str; 2],
+    delegate_pauses: bool,
+    roomier: Option<&str>,
+) -> TestResult<TestCluster> {
+    inherit_after(1_000, steps, nodes, delegate_pauses, roomier)
+}
+
+/// The same after so long a rest. In 5 s shard 1 forgets that shard 0 is small.
+fn inherit_after(
+    rest_ms: u64,
+    steps: &str,
     [leader, other]: [&str; 2],
     delegate_pauses: bool,
     roomier: Option<&str>,
@@ -16,8 +27,7 @@ fn inherit(
     let mut cluster = small_disk()?;
     cluster.ask("s1a", "set t1 a for 900000")?;
     roomier.map(node).transpose()?.inspect(|&node| cluster.world.shrink_disk(node, 16 * MARGIN_BYTES));
-    // Shard 1 forgets that shard 0 is small.
-    cluster.run(5_000 * DELAY_US)?;
+    cluster.run(rest_ms * DELAY_US)?;
     cluster.world.hold(node(other)?, node(leader)?, 20 * DELAY_US);
     if steps == GROWING_REPLY {
         cluster.ask("s2a", &format!("set w0 a, set g1 {0}, set h1 {0}", "v".repeat(25_000)))?;
@@ -81,12 +91,13 @@ fn a_small_disk_gets_none_of_the_large_replies_that_a_large_one_has_inherited() 
 
 #[test]
 fn no_checkpoint_outgrows_the_margin_for_replies_that_were_large_when_proposed() -> TestResult {
-    for (roomier, delegate_pauses) in [None, Some("s1b")].into_iter().flat_map(|it| [(it, false), (it, true)])
+    let stagings = [(0, None), (1_000, Some("s1b")), (5_000, None), (5_000, Some("s1b"))];
+    for ((rest_ms, roomier), delegate_pauses) in stagings.into_iter().flat_map(|it| [(it, false), (it, true)])
     {
-        let mut cluster = inherit(LARGE_REPLY, ["s1a", "s0a"], delegate_pauses, roomier)?;
+        let mut cluster = inherit_after(rest_ms, LARGE_REPLY, ["s1a", "s0a"], delegate_pauses, roomier)?;
         for _ in 0..300 {
             let bytes = checkpoint_bytes(&mut cluster)?;
-            ensure(bytes <= MARGIN_BYTES, (roomier, delegate_pauses, bytes))?;
+            ensure(bytes <= MARGIN_BYTES, (rest_ms, roomier, delegate_pauses, bytes))?;
         }
         count_delivered(&mut cluster)?;
         ensure(!is_refused(&mut cluster, "s2a", "delete x0")?, "no delete")?;

@@ -499,14 +499,26 @@ fn replies_that_are_announced_one_by_one_do_not_use_up_the_deadline() -> TestRes
 
 #[test]
 fn deletes_that_free_little_wait_while_the_disk_is_depleted() -> TestResult {
+    delete_long_names_beside(&["s0a"])
+}
+
+/// An open bug: `journal/bugs/deletes-stop-a-full-shard.md`.
+#[test]
+#[should_panic(expected = "that no delete waits")]
+fn deletes_that_free_little_wait_while_both_followers_are_depleted() {
+    delete_long_names_beside(&["s0b", "s0c"]).unwrap();
+}
+
+fn delete_long_names_beside(depleted: &[&str]) -> TestResult {
+    let depleted: Vec<_> = depleted.iter().map(|name| node(name)).collect::<TestResult<_>>()?;
     let (mut cluster, name) = (TestCluster::new(settings(1))?, "k".repeat(4_000));
     (0..60).try_for_each(|n| cluster.call("s0a", &format!("set {name}{n}-0 a")).map(drop))?;
     cluster.call("s0a", &format!("set x0 {}", "v".repeat(25_000)))?;
     fill_all(&mut cluster)?;
-    cluster.world.deplete_disk(node("s0a")?, true);
+    depleted.iter().for_each(|&node| cluster.world.deplete_disk(node, true));
     let refused = (0..60).find(|n| cluster.call("s0a", &format!("delete {name}{n}-0")).is_err());
-    ensure(refused > Some(0), refused)?;
+    ensure(refused.ok_or("found that no delete waits")? > 0, "that the first one waits")?;
     cluster.call("s0a", "delete x0")?;
-    cluster.world.deplete_disk(node("s0a")?, false);
+    depleted.iter().for_each(|&node| cluster.world.deplete_disk(node, false));
     cluster.call("s0a", &format!("delete {name}59-0")).map(drop)
 }
