@@ -148,6 +148,7 @@ fn a_server_takes_clients_again_if_its_successor_dies_before_it_takes_over() {
     // On a busy machine the kill may come too late.
     if !cluster.log(&learner).contains("taking over") {
         cluster.wait_until_logged("s0b", &["takes clients again"]);
+        eventually("its port to open", || Connection::open(&cluster.node("s0b").client, TIMEOUT).is_ok());
         assert_eq!(cluster.ask("s0b", &["SET seat ada"]), ok());
         let mut connection = cluster.connect("s0b");
         (0..3).for_each(|_| assert_eq!(connection.call("ECHO open").unwrap(), text("open")));
