@@ -230,7 +230,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Clients could stop a node or a shard
 
-- [Deleting keys with long names stopped a full shard](deletes-stop-a-full-shard.md)
+- [Deleting keys with long names can stop a full shard](deletes-stop-a-full-shard.md)
 - [Idle blocked clients used up a leader's memory](blocked-clients-outgrow-the-memory-bound.md)
 - [A damaged `RESTORE` payload with a right checksum might abort a node](damaged-payloads-overflow.md)
 - [Publishing or listing channels stalled a node, and deposed its leader](pub-sub-stalls-a-node.md)
@@ -333,6 +333,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A failed shard held up healthy ones
 
+- [While one shard was down, a healthy one stopped giving lifetimes](keys-in-doubt-stop-lifetimes.md)
 - [A `PUBLISH` in doubt delayed a healthy shard's other channels](message-in-doubt-delays-other-channels.md)
 - [The Rust client waited for a shard that did not have its key](rust-client-needs-an-unrelated-shard.md)
 - [A transfer between two hot accounts holds up the readers of one while the other's leader is paused](transfer-in-doubt-holds-two-hot-accounts.md)
@@ -353,6 +354,11 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [A few runaway scripts get other long ones refused](runaways-get-long-scripts-refused.md)
+- [A pipeline's blocking pops run one by one after a shard has failed briefly](pops-run-singly-after-a-failure.md)
+- [An overloaded node keeps new connections waiting](overload-keeps-new-connections-waiting.md)
+- [A move started over if one step that prepares its target was given up](one-slow-step-ends-a-move.md)
+- [A watch of a missing key fails after five minutes](old-watch-of-a-missing-key-fails.md)
 - [Two brief faults a minute apart ended a backup](two-faults-end-a-long-piece.md)
 - [Restores and exports needed memory for a whole slot](slot-must-fit-in-memory.md)
 - [A second gap ended a following backup](second-gap-ends-a-following-backup.md)
@@ -363,7 +369,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Hundreds of blocking pops had their pipeline's later writes refused](blocking-pops-split-a-pipeline.md)
 - [A script with many short rounds was refused for ever](brief-runs-do-not-count-as-a-scripts-time.md)
 - [A BullMQ queue stopped for good once 1,000 jobs were due](bullmq-batch-passes-the-limit-on-operations.md)
-- [An overload of cold reads stalled event loops](cold-overload-leaves-bookings-unanswered.md)
+- [An overload of cold reads can close connections](cold-overload-leaves-bookings-unanswered.md)
 - [New tokens were `EXPIRED` while a shard's clocks were an hour ahead](fast-clock-shuts-out-new-tokens.md)
 - [A shard that had been forced to start could not be removed](forced-shard-cannot-be-removed.md)
 - [A shard with full disks could not be backed up or exported](full-shard-cannot-be-backed-up.md)
@@ -425,7 +431,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A flood of large requests can delay other clients by more than 250 ms](floods-delay-other-clients.md)
 - [A steady stream of cheap requests got all large ones refused](cheap-stream-starves-large-requests.md)
 - [Scripts that read lifetimes on two shards and write were refused when many overlap](scripts-with-ttls-of-two-shards-are-refused.md)
-- [About one load seed in twenty misses a bound on recovery, goodput or bystanders](load-seeds-miss-their-bounds.md)
+- [Some load seeds miss a bound on recovery, goodput or bystanders](load-seeds-miss-their-bounds.md)
 - [A restart beside a peer whose saves take just over a second took eight of its saves](restart-beside-slow-peer-wastes-a-round.md)
 - [A node's first read of a shard without a majority is refused after 0.74 s, not within half a second](first-read-is-refused-late.md)
 - [In the second after a leader has lost its followers, a read is refused after 0.7 s, not within half a second](read-is-refused-late-by-a-leader-without-followers.md)
@@ -440,6 +446,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
+- [A node looks for the leader of a shard that it has never needed](gossip-link-starts-a-search.md)
+- [A saved cursor was rejected, and the first word of `force-apply` ignored](byte-order-marks.md)
 - [Two failed audits and three suspicions about moves, staged](suspicions-about-moves-staged.md)
 - [`skein status` called a healthy shard unavailable](status-misses-a-successor.md)
 - [`PUBLISH` on the empty channel counts more subscribers than in Redis](star-matches-the-empty-channel.md)

@@ -88,6 +88,7 @@ fn wave(cluster: &Cluster, left: &mut [Bookings], allowed_ends: &[ErrorKind]) ->
 }
 
 #[test]
+#[ignore = "on a swamped machine leaders change and nodes hang up, so `.ci/run` runs it alone"]
 fn every_request_is_answered_and_every_booking_commits_once_after_the_overload() {
     let cluster = &start();
     let mut left = bookings_for_each_node(cluster);

@@ -61,7 +61,8 @@ fn compare_at(level: Level) {
         [2, 3].map(|protocol| [&cluster.node(id).client, &redis.address].map(|at| Wire::open(at, protocol)))
     }));
     for [skein, redis] in &mut wires[..2] {
-        let edges = ["DEL u"].into_iter().chain(EDGES.split(", "));
+        // If a write were refused for having waited, a later `BLOCK 0` would never end.
+        let edges = ["CLIENT SETNAME bulk-load", "DEL u"].into_iter().chain(EDGES.split(", "));
         Pair { skein, redis, recent: &[] }.pipeline(&Vec::from_iter(edges.map(words)));
     }
     for round in 0..ROUNDS {
