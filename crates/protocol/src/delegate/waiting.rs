@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use skein_data::{Key, Map, ShardId};
+use skein_data::{Answer, Key, Map, ShardId, Sharing};
 
 use super::hot_keys::{Class, KeyClass};
 use super::{Delegate, Job};
@@ -37,6 +37,9 @@ pub(super) const HOLD_US: u64 = 150_000;
 /// The token bucket for immediate refusals gains one token in this time, and holds this many.
 const REFUSAL_INTERVAL_US: u64 = 20_000;
 const REFUSAL_BURST: u64 = 16;
+
+/// So many units of a pipeline can take a round each.
+const MAX_UNITS_SENT_APART: usize = 8;
 
 /// What a request waits for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -77,6 +80,12 @@ impl Wait {
 }
 
 impl Job {
+    /// Whether its session should send its units singly, rather than wait at a hot key. A loose transaction holds that for a whole sync.
+    fn is_better_sent_apart(&self) -> bool {
+        let units = || self.parts.iter().filter_map(|(_, part)| part.sharing()).flat_map(Sharing::starts);
+        self.parts[0].1.is_loose() && !self.is_script && units().nth(MAX_UNITS_SENT_APART).is_none()
+    }
+
     fn is_overdue(&self, cx: &Context) -> bool {
         cx.is_past(self.deadline_us, self.shards())
     }
@@ -104,6 +113,9 @@ impl Delegate {
             }
             Ok(_) if job.left_us(cx) == Some(0) => self.reply(job, Err(Refusal::Late), cx),
             Ok(hot_keys) => self.attempt(job, hot_keys, directory, cx),
+            Err(Wait::Key(_)) if job.is_better_sent_apart() => {
+                self.reply(job, Ok(Answer::Stale(Box::default())), cx)
+            }
             Err(wait) if job.is_overdue(cx) || self.should_fail_fast(&job, &wait, directory, cx) => {
                 match wait {
                     Wait::Failover(shard) | Wait::Shard(shard) => self.resends.on_refused(shard, cx),

@@ -291,6 +291,26 @@ fn no_session_run_with_outages_fails() {
     assert_eq!(summary.failures, []);
 }
 
+#[test]
+fn a_crowd_of_short_pipelines_does_not_wait_out_its_deadline_at_hot_keys() -> TestResult {
+    let (mut stage, delegate, mut waits_us) = (Stage::sending("s1b", "", 0)?, node("s1b")?, Vec::new());
+    let mut clients =
+        Vec::from_iter((0..100).map(|_| (stage.sessions.connect(&stage.cluster.world, delegate), 0, 0)));
+    for step in 0..2_000 {
+        let now_us = stage.cluster.world.now_us();
+        for (client, sent, sent_us) in &mut clients {
+            if stage.sessions.replies(*client).len() == *sent {
+                waits_us.extend((step > 1_000).then_some(now_us - *sent_us));
+                stage.sessions.send(*client, "INCR b\r\nINCR a\r\n");
+                (*sent, *sent_us) = (*sent + 2, now_us);
+            }
+        }
+        stage.run(2)?;
+    }
+    let mean_us = waits_us.iter().sum::<u64>() / waits_us.len() as u64;
+    ensure(mean_us < 300_000, mean_us)
+}
+
 /// Blocking pops share a transaction once their pipeline is 0.1 s behind.
 #[test]
 fn a_withdrawn_pop_is_refused_and_takes_nothing() -> TestResult {
