@@ -30,7 +30,7 @@ A trace of BullMQ's scripts showed about 45 rounds for each 64 of them. Now ther
 | Each round found only one more page of a list. | A missed end is fetched for all the scripts. |
 | Each run on a background thread started the thread, built an interpreter and compiled the script. | A thread waits a moment for more. |
 
-With debug builds of 3 × 3 nodes on 1 ms links and an overloaded machine, `addBulk` added 6,400 to 7,500 jobs before its first refusal, against 3,000 before. So 10,000 are still too many there.
+With debug builds of 3 × 3 nodes on 1 ms links and an overloaded machine, `addBulk` added 6,400 to 8,400 jobs before its first refusal, against 3,000 before. One run beside other tests added only 1,700. So 10,000 are still too many there.
 
 A rate limiter's 1,000 scripts gain nothing. Each reads a `PTTL`, and those of alternating shards [cannot share a round](ttls-of-several-shards-can-be-refused.md). On three shards that is about 667 rounds of three
 message delays or more, which is over 2 s on links of 1 ms. With one `{tag}` they share rounds.
@@ -45,7 +45,7 @@ message delays or more, which is over 2 s on links of 1 ms. With one `{tag}` the
 
 `crates/commands/tests/session/merged.rs` counts the rounds. `testing/known-bugs/shared-connection-is-refused-for-its-queue.py` is expected to fail.
 
-`a_write_waits_for_as_long_as_its_client_goes_on_sending` in the simulator, with the mutant `LaterInputProvesNothing`. The worker then completed 2,000 jobs without a refusal. With `concurrency: 1000`, 64 still failed on the overloaded machine.
+`a_write_waits_for_as_long_as_its_client_goes_on_sending` in the simulator, with the mutant `LaterInputProvesNothing`. The worker then completed 2,000 jobs without a refusal. With `concurrency: 1000`, 64 jobs failed in one run on the overloaded machine, and none in another.
 
 ## Cost
 
