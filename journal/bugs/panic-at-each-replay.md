@@ -17,6 +17,7 @@ A panic names the transaction. With `skip:` before its id in `force-apply`, noth
 
 That loses those writes if it had committed, so it stays the operator's decision. A node that skipped by itself would turn one machine's faulty memory into a wrong answer.
 A panic outside any transaction still needs a corrected program, and so does one in the replay for a peer's repair.
+By the code, a leader still runs a skipped transaction of one shard if it passes a delivered script. And an open batch is only turned back, so its delegate may send it again under a new id.
 
 ## Test
 
