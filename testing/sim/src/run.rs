@@ -63,12 +63,14 @@ fn disks_for_lifetimes(seed: u64, storage: bool) -> Disks {
 /// Whether this build leaks the memory of every storage run, because it cannot unwind.
 pub const STORAGE_RUNS_LEAK: bool = skein_env::sim::Simulation::LEAKS;
 
-/// The seeds from here on are those from 0 again, with model stores that miss 30% of a leader's lookups.
+/// The seeds from here to twice that are those from 0 again, with model stores that miss 30% of a leader's lookups.
 pub const FIRST_COLD_SEED: u64 = 1_000_000_000_000;
 
 fn draw(seed: u64, disks: Disks, theme: Theme) -> (World, Nemesis) {
-    let (mut world, nemesis) = Nemesis::draw(seed % FIRST_COLD_SEED, disks, theme);
-    world.conditions.miss_percent = if seed >= FIRST_COLD_SEED { 30 } else { 0 };
+    let is_cold = seed / FIRST_COLD_SEED == 1;
+    let (mut world, nemesis) =
+        Nemesis::draw(if is_cold { seed - FIRST_COLD_SEED } else { seed }, disks, theme);
+    world.conditions.miss_percent = if is_cold { 30 } else { 0 };
     (world, nemesis)
 }
 

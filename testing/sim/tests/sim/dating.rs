@@ -333,23 +333,26 @@ impl TestCluster {
 /// The block takes effect at its date on shard 1, and shard 0 hears late of that. Both reads come after it.
 #[test]
 fn a_lifetime_that_is_given_by_the_part_dated_last_begins_before_a_later_read() {
-    let race = || -> TestResult<_> {
+    let race = |lifetime_ms: i64| -> TestResult<_> {
         let mut cluster = TestCluster::new(settings(2))?;
         cluster.call("s0a", "set seat0 ann for 1000, set seat1 ann for 1000")?;
-        let block = cluster.ask("s1b", "pttl seat1, get seat0, set new0 bob for 1000")?;
+        let block = cluster.ask("s1b", &format!("pttl seat1, get seat0, set new0 bob for {lifetime_ms}"))?;
         cluster.run(5 * DELAY_US / 2)?;
         cluster.world.hold(node("s1a")?, node("s0a")?, 12 * DELAY_US);
         cluster.run(4 * DELAY_US)?;
         let between = cluster.left_ms("s1a", "seat1")?;
         let shown = cluster.left_ms("s0a", "seat0")?;
         cluster.wait_for(block)?;
-        Ok((Some(between) < cluster.number(block), shown, cluster.left_ms_at_start()?))
+        Ok((Some(between) < cluster.number(block), shown, cluster.left_ms_at_start()? + lifetime_ms - 1_000))
     };
-    let (is_later, shown, at_start) = race().unwrap();
-    assert!(
-        !is_later || shown <= at_start,
-        "the lifetime began after a later time was shown: {shown}, {at_start}"
-    );
+    // With the shorter one, its leader votes last.
+    for lifetime_ms in [1_000, 3_600_000] {
+        let (is_later, shown, at_start) = race(lifetime_ms).unwrap();
+        assert!(
+            !is_later || shown <= at_start,
+            "the lifetime began after a later time was shown: {shown}, {at_start}"
+        );
+    }
 }
 
 /// Shard 0 has granted the block its lock, and then dates another. Shard 1 hears late of the block's timestamp, and lets the mark pass.
