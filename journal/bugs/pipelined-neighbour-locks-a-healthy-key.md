@@ -1,6 +1,6 @@
 # A pipelined write to a failed shard locks its neighbour's key on a healthy one
 
-Status: fixed at level 3.
+Status: open for a long pipeline with scripts that has fallen behind. For the others it is fixed at level 3.
 
 ## How it showed
 
@@ -22,6 +22,16 @@ Two independent `SET`s arrived together on one connection, just as the second on
   delivery, because its own vote follows it in the log.
 
 The first fix had only whole parts withdrawn, and only by the leader that had voted. It left out every pipeline with a script or a write of several shards.
+
+## What the second fix broke
+
+A model testing it found four faults. Each has a test in `neighbours.rs`.
+
+- A leader that had been deposed earlier in the same turn withdrew on the word of a lost majority, and panicked.
+- An heir that learned a withdrawn part's outcome before its own first block had committed never woke it again.
+- A shard that decided scripts last told no fate, so each contended round waited for a resend.
+- 5,000 pipelined scripts passed the 2 s that a write without a token may wait, since only 64 share a round. So once over 16 commands wait and the first has for 0.1 s, rounds of scripts and those just before a script are not withdrawn from.
+  **Their keys can still stay locked,** if a shard fails within a message delay of the vote. `a_long_pipeline_of_scripts_locks_no_healthy_key` is expected to fail.
 
 ## What cannot be freed
 

@@ -2,8 +2,10 @@
 
 use skein_data::Level;
 
+use super::pipeline::Entry;
 use super::{RequestId, Session};
 use crate::NodeInfo;
+use crate::plan::Plan;
 use crate::script::CALL_BITS;
 
 impl Session {
@@ -12,7 +14,13 @@ impl Session {
         if self.pipeline_request != Some(id) || node.level() < Level::THIRD {
             return None;
         }
-        let is_script = self.pipeline.running_plans().nth(1)?.transaction.scripts().next().is_some();
+        let has_script = |plan: &Plan| plan.transaction.scripts().next().is_some();
+        let is_script = has_script(self.pipeline.running_plans().nth(1)?);
+        // Scripts keep rounds short. With three syncs in each, a long pipeline would be refused for its age, so its units count as one.
+        let next = self.pipeline.queue.iter().skip(self.pipeline.running).find_map(Entry::plan);
+        if (is_script || next.is_some_and(has_script)) && self.pipeline.is_behind(node) {
+            return Some(vec![0]);
+        }
         let (shift, mut end) = (if is_script { CALL_BITS } else { 0 }, 0);
         Some(Vec::from_iter(self.pipeline.running_plans().map(|plan| {
             let start = end;

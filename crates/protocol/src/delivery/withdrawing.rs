@@ -145,6 +145,14 @@ impl Scheduler {
         }
     }
 
+    /// Tells the delegate the fate of a part whose delivery has just committed, if that is loose.
+    pub(super) fn announce_fate(&self, id: TxnId, env: &mut Env) {
+        if let Some(open) = self.open.get(&id).filter(|open| open.part.is_loose()) {
+            let fate = Fate { healthy: open.withdrawal().cloned().unwrap_or_default(), ..Fate::default() };
+            env.publish(&env.audience(id, &[]), Evidence::Fate(id, fate.into()));
+        }
+    }
+
     /// Tells the delegate of a loose transaction and the leaders of `shards` this shard's fate, if no leader can change that.
     pub(super) fn tell_fate(&mut self, id: TxnId, shards: &[ShardId], may_ask: bool, env: &mut Env) {
         let mut fate = Fate::default();

@@ -140,7 +140,12 @@ impl Replica {
             Notice::NoMajority if from == self.directory.leader(from.shard) => {
                 self.delegate.on_no_majority(from.shard, &self.directory, cx);
                 let env = &mut env_of!(self);
-                self.scheduler.iter_mut().for_each(|scheduler| scheduler.on_no_majority(from.shard, env));
+                // An earlier message of this turn may have deposed it.
+                let leads =
+                    |it: &&mut Scheduler| env.group.start().is_some() && it.ballot() == env.group.promised();
+                if let Some(scheduler) = self.scheduler.as_mut().filter(leads) {
+                    scheduler.on_no_majority(from.shard, env)
+                }
             }
             Notice::NoMajority => {}
             Notice::ShardFull => self.directory.hear_full(from.shard, cx),

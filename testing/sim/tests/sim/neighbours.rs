@@ -1,7 +1,9 @@
 //! Pipelined commands share a transaction while one of their shards fails. The keys `b`, `c` and `a` lie on shards 0, 1 and 2.
 
+use std::collections::BTreeMap;
+
 use skein_sim::sessions::{Connection, FIRST_OUTAGE_SEED, Sessions};
-use skein_sim::world::Device;
+use skein_sim::world::{Conditions, Device};
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
@@ -311,6 +313,87 @@ fn a_crowd_of_short_pipelines_does_not_wait_out_its_deadline_at_hot_keys() -> Te
     }
     let mean_us = waits_us.iter().sum::<u64>() / waits_us.len() as u64;
     ensure(mean_us < 300_000, mean_us)
+}
+
+/// A leader that wakes takes in the word of a lost majority together with that of its successor.
+#[test]
+fn a_deposed_leader_withdraws_nothing() -> TestResult {
+    for ago_ms in moments_ms() {
+        let mut stage = Stage::new("s1b", false, ago_ms)?;
+        stage.cluster.world.set_conditions(Conditions::exact(LINK_MS * 1_000).with_real_processors());
+        stage.pause(&FAILING[1..], 900)?;
+        stage.run(150)?;
+        stage.cut(&["s0b", "s0c"], &["s2a"], 800)?;
+        stage.pause(&["s0a"], 500)?;
+        stage.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_heir_ends_a_withdrawn_part_whose_outcome_it_learns_at_once() -> TestResult {
+    for ago_ms in moments_ms() {
+        let mut stage = Stage::new("s1b", false, ago_ms)?;
+        let others = [FAILING, ["s1a", "s1b", "s1c"]].concat();
+        stage.cut(&others, &["s0b", "s0c"], 700)?;
+        stage.cut(&others, &["s0a"], 1_000)?;
+        stage.run(700)?;
+        let (world, old) = (&mut stage.cluster.world, node("s0a")?);
+        world.transfer_leadership(old);
+        while world.leader(0).is_none_or(|leader| leader == old) {
+            world.run_until(world.now_us() + 500)?;
+        }
+        for name in ["s0a", "s0b", "s0c"] {
+            stage.cluster.world.stall(node(name)?, Device::Log, 200_000);
+        }
+        stage.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_round_of_contended_scripts_waits_for_a_resend() -> TestResult {
+    let count = "EVAL \"return redis.call('SET', KEYS[1], (redis.call('GET', KEYS[1]) or 0) + 1)\" 1 b\r\n";
+    let mut stage = Stage::sending("s1b", "", 0)?;
+    for name in ["s0b", "s1b", "s2b"].repeat(10) {
+        let client = stage.sessions.connect(&stage.cluster.world, node(name)?);
+        let store = format!("EVAL \"return redis.call('SET', KEYS[1], 1)\" 1 {{a}}{name}\r\n");
+        stage.sessions.send(client, &(count.to_owned() + &store));
+        stage.run(if name == "s2b" { 1_000 } else { 0 })?;
+    }
+    stage.cluster.run(0)?;
+    let fates = stage.cluster.lines.iter().filter(|line| line.text.contains("Fate("));
+    let told_us = |shard: &str| {
+        BTreeMap::from_iter(
+            fates.clone().rev().filter_map(|line| Some((line.text.strip_prefix(shard)?, line.at_us))),
+        )
+    };
+    let (decider, other) = (told_us("from s0a"), told_us("from s2a"));
+    let lag_us =
+        other.iter().filter_map(|(fate, &at_us)| Some(decider.get(fate)?.saturating_sub(at_us))).max();
+    ensure(lag_us.is_some_and(|us| us < 3_000 * LINK_MS), lag_us)
+}
+
+fn many_scripts(count: usize) -> String {
+    let script = |number| format!("EVAL \"return redis.call('SET', KEYS[1], 1)\" 1 {}\r\n", KEYS[number % 2]);
+    (0..count).map(script).collect()
+}
+
+#[test]
+fn a_long_pipeline_of_scripts_is_not_refused() -> TestResult {
+    let stage = Stage::sending("s1b", &many_scripts(4_000), 3_000)?;
+    let served = stage.sessions.replies(stage.client).iter().filter(|reply| reply.text == "+OK").count();
+    ensure(served == 4_000, served)
+}
+
+/// An open bug: `journal/bugs/pipelined-neighbour-locks-a-healthy-key.md`.
+#[test]
+#[should_panic(expected = "a healthy key is locked")]
+fn a_long_pipeline_of_scripts_locks_no_healthy_key() {
+    for ago_ms in moments_ms() {
+        let mut stage = Stage::sending("s1b", &many_scripts(2_000), 200 + ago_ms).unwrap();
+        stage.pause(&FAILING, 2_000).and_then(|()| stage.run(1_000)).and_then(|()| stage.count("b")).unwrap();
+    }
 }
 
 /// Blocking pops share a transaction once their pipeline is 0.1 s behind.
