@@ -17,7 +17,7 @@ use super::writer::Bound;
 
 /// The most input without an element. The parser holds a whole string in memory, and a value that precedes its key or its type.
 const MAX_HELD_BYTES: usize = 64 << 20;
-/// It also holds a list of consumers or pending entries that precedes the other fields of its object, as in no export.
+/// It also holds a list of groups, consumers or pending entries that precedes the other fields of its object, as in no export.
 const MAX_GROUPS_BYTES: usize = 1 << 30;
 
 /// Gives `sink` the keys in some JSON lines, as keys of `database`. An error says at which line and column it is.
@@ -173,6 +173,11 @@ impl<S: KeySink> Keys<'_, S> {
         self.sink.element(element).map_err(E::custom)
     }
 
+    fn add_group_part(&mut self, part: Element) -> io::Result<()> {
+        self.room_bytes.set(MAX_GROUPS_BYTES);
+        self.sink.element(part)
+    }
+
     fn add_all<E: Error>(&mut self, mut next: impl FnMut() -> Result<Option<Element>, E>) -> Result<(), E> {
         std::iter::from_fn(|| next().transpose()).try_for_each(|element| self.add(element?))
     }
@@ -201,23 +206,30 @@ impl<'de, S: KeySink> Visitor<'de> for Stream<'_, '_, S> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
         let (mut implied, mut last_id, mut entries_added) = (StreamCounters::default(), None, None);
+        let (mut has_entries, mut early_groups) = (false, Vec::new());
         while let Some(field) = fields.next_key()? {
             match field {
                 StreamField::Entries => {
+                    has_entries = true;
                     fields.next_value_seed(Entries { keys: self.keys, implied: &mut implied })?
                 }
                 StreamField::LastId => last_id = Some(fields.next_value::<Id>()?.0),
                 StreamField::MaxDeletedId => implied.max_deleted_id = fields.next_value::<Id>()?.0,
                 StreamField::EntriesAdded => entries_added = fields.next_value()?,
+                // The sink needs the entries first.
+                StreamField::Groups if !has_entries => {
+                    self.keys.room_bytes.set(MAX_GROUPS_BYTES);
+                    early_groups.push(fields.next_value::<Box<RawValue>>()?);
+                }
                 StreamField::Groups => {
-                    let Keys { room_bytes, sink, .. } = self.keys;
-                    room_bytes.set(MAX_GROUPS_BYTES);
-                    fields.next_value_seed(List::of_groups(&mut |element| {
-                        room_bytes.set(MAX_GROUPS_BYTES);
-                        sink.element(element)
-                    }))?;
+                    self.keys.room_bytes.set(MAX_GROUPS_BYTES);
+                    fields.next_value_seed(List::of_groups(&mut |part| self.keys.add_group_part(part)))?;
                 }
             }
+        }
+        for text in early_groups {
+            let read = List::of_groups(&mut |part| self.keys.add_group_part(part)).deserialize(&*text);
+            read.map_err(Error::custom)?;
         }
         let (last_id, entries_added) =
             (last_id.unwrap_or(implied.last_id), entries_added.unwrap_or(implied.entries_added));

@@ -156,6 +156,12 @@ const GROUPS: &str = r#"{"key":"s","type":"stream","value":{"entries":[],"groups
 fn groups_are_passed_on_as_they_come_and_may_have_their_fields_in_any_order() {
     let mut sorted: serde_json::Value = serde_json::from_str(GROUPS).unwrap();
     sorted.sort_all_objects();
+    let entries_last =
+        GROUPS.replace(r#""entries":[],"#, "").replace("2}}", r#"2,"entries":[["1-0",["a","b"]]]}}"#);
+    assert_eq!(
+        echo(entries_last.as_bytes()).unwrap(),
+        GROUPS.replace(r#""entries":[]"#, r#""entries":[["1-0",["a","b"]]]"#)
+    );
     [GROUPS, &sorted.to_string()].iter().for_each(|form| assert_eq!(echo(form.as_bytes()).unwrap(), GROUPS));
     let mut sink = Echo::default();
     read(&GROUPS.as_bytes()[..GROUPS.find(r#"["2-0""#).unwrap()], 0, &mut sink).unwrap_err();

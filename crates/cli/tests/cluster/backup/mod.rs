@@ -115,7 +115,7 @@ fn exported(cluster: &Cluster, options: &str) -> String {
 /// Each key's line.
 fn export(cluster: &Cluster, options: &str) -> BTreeMap<String, Value> {
     let mut keys = BTreeMap::new();
-    for line in exported(cluster, options).trim().lines() {
+    for line in exported(cluster, options).trim_end_matches(' ').lines() {
         let line: Value = serde_json::from_str(line).unwrap();
         assert_eq!(keys.insert(line["key"].as_str().unwrap().to_owned(), line), None);
     }

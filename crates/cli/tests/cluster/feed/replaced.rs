@@ -52,8 +52,7 @@ fn a_cursor_outlasts_the_replacement_of_every_server_from_snapshots() {
     let source = runtime.block_on(Source::connect([&cluster.node("s0a").client], None)).unwrap();
     let cursor = runtime.block_on(source.now()).unwrap();
     cluster.ask("s0a", &["SET seat ann"]);
-    let padding = format!("SET pad {}", String::from_iter((0..1 << 19).map(|_| fastrand::alphanumeric())));
-    (0..120).for_each(|_| _ = cluster.ask("s0a", &[&padding]));
+    pad(&cluster, "pad", 120);
     crate::limits::restart_all(&cluster);
     for id in cluster.ids() {
         succeeds(&mut skein(cluster.local.dir(), &format!("replace {id}")));
@@ -62,23 +61,36 @@ fn a_cursor_outlasts_the_replacement_of_every_server_from_snapshots() {
     assert_eq!(feed.transaction(), json!([set("seat", "ann")]));
 }
 
+/// Writes half a MiB, so many times.
+fn pad(cluster: &Cluster, key: &str, times: usize) {
+    let padding = format!("SET {key} {}", String::from_iter((0..1 << 19).map(|_| fastrand::alphanumeric())));
+    (0..times).for_each(|_| _ = cluster.ask("s0a", &[&padding]));
+}
+
 /// Sets `key` to 0, 1 and 2. Each replica of the shard keeps only one of those changes. Returns a cursor from before them.
 fn write_with_gaps(cluster: &Cluster, shard: u16, key: &str) -> String {
     let runtime = Runtime::new().unwrap();
     let source = runtime.block_on(Source::connect([&cluster.node("s0a").client], None)).unwrap();
     let (cursor, ids) = (runtime.block_on(source.now()).unwrap(), cluster.replicas(shard));
     for number in 0..3 {
+        // None may skip the change by a snapshot.
+        cluster.write_to_every_replica(shard);
         cluster.ask("s0a", &[format!("SET {key} kept-by-{number}")]);
+        cluster.write_to_every_replica(shard);
         // The next change is in another file, and no restart writes this one again.
-        crate::limits::restart_all(cluster);
+        pad(cluster, &cluster.key(shard, "pad"), 40);
     }
     cluster.local.stop().unwrap();
+    // Each replica cuts its files at other blocks, so all get the first one's. Then they have no gap in common.
+    let folder = |id: &str| cluster.local.data_dir(id).join("changes");
+    let files = folder(&ids[0]).read_dir().unwrap().map(Result::unwrap);
+    let files = Vec::from_iter(files.map(|file| (file.file_name(), std::fs::read(file.path()).unwrap())));
     for (number, id) in ids.iter().enumerate() {
-        for file in cluster.local.data_dir(id).join("changes").read_dir().unwrap() {
-            let path = file.unwrap().path();
-            let text = String::from_utf8_lossy(&std::fs::read(&path).unwrap()).into_owned();
-            if text.contains("kept-by-") && !text.contains(&format!("kept-by-{number}")) {
-                std::fs::remove_file(path).unwrap();
+        std::fs::remove_dir_all(folder(id)).and_then(|()| std::fs::create_dir(folder(id))).unwrap();
+        for (name, contents) in &files {
+            let text = String::from_utf8_lossy(contents);
+            if !text.contains("kept-by-") || text.contains(&format!("kept-by-{number}")) {
+                std::fs::write(folder(id).join(name), contents).unwrap();
             }
         }
     }
@@ -95,7 +107,8 @@ fn a_cursor_outlasts_servers_whose_change_logs_all_have_gaps() {
         let key = cluster.key(1, "seat");
         let cursor = write_with_gaps(&cluster, 1, &key);
         commands.iter().for_each(|words| _ = succeeds(&mut skein(cluster.local.dir(), words)));
-        let mut feed = Lines::of(&mut skein(cluster.local.dir(), &format!("feed --from {cursor}")));
+        let mut feed =
+            Lines::of(&mut skein(cluster.local.dir(), &format!("feed --from {cursor} --match {key}")));
         (0..3).for_each(|n| assert_eq!(feed.transaction(), json!([set(&key, &format!("kept-by-{n}"))])));
     }
 }
