@@ -243,7 +243,10 @@ impl Replica {
     pub fn handle_due(&mut self, due: Vec<Due>, has_deadlines: bool) {
         let Self { scheduler, mover, .. } = self;
         self.active_expiry.on_found(due, has_deadlines, |due| {
-            scheduler.iter().for_each(|scheduler| mover.keep_unserved(due, scheduler))
+            if let Some(scheduler) = scheduler {
+                mover.keep_unserved(due, scheduler);
+                scheduler.leave_obstructed(due);
+            }
         });
     }
 
@@ -294,6 +297,11 @@ impl Replica {
     /// Says whether the host's reads of the store, which requests wait for, have stopped making progress.
     pub fn set_reads_stuck(&mut self, are_stuck: bool) {
         self.group.store.reading_since_us = are_stuck.then_some(self.cx.now_us);
+    }
+
+    /// Says whether its full disk has little more left than it takes to give space back.
+    pub fn set_depleted(&mut self, is_depleted: bool) {
+        self.group.full_disks.is_depleted = is_depleted;
     }
 
     /// Has it never run the open transactions with these ids, since that panics. It votes against them, and delivers them without

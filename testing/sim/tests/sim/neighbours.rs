@@ -117,15 +117,17 @@ fn the_neighbours_of_a_write_to_a_leader_without_followers_go_through() -> TestR
 
 #[test]
 fn a_withdrawal_outlives_its_leader_and_the_loss_of_its_notice() -> TestResult {
-    for (ago_ms, deaf_ms) in moments_ms().flat_map(|ago_ms| [(ago_ms, 800), (ago_ms, 4_500)]) {
+    let (both, delegate) = (&["s1b", "s2a"][..], &["s1b"][..]);
+    let cuts = [(both, 800), (both, 3_000), (delegate, 800), (delegate, 4_500)];
+    for (ago_ms, (deaf, deaf_ms)) in moments_ms().flat_map(|ago_ms| cuts.map(|cut| (ago_ms, cut))) {
         let mut stage = Stage::new("s1b", false, ago_ms)?;
         stage.pause(&FAILING, 2_000)?;
-        stage.cut(&["s0a", "s0b", "s0c"], &["s1b"], deaf_ms)?;
+        stage.cut(&["s0a", "s0b", "s0c"], deaf, deaf_ms)?;
         stage.run(700)?;
         stage.cluster.world.crash(node("s0a")?, 0);
         stage.run(700)?;
         stage.count("b")?;
-        stage.run(2_000)?;
+        stage.run(deaf_ms.saturating_sub(3_000))?;
         stage.settle()?;
     }
     Ok(())
@@ -133,10 +135,13 @@ fn a_withdrawal_outlives_its_leader_and_the_loss_of_its_notice() -> TestResult {
 
 #[test]
 fn a_withdrawal_that_is_lost_with_its_leader_counts_for_nothing() -> TestResult {
-    for ago_ms in moments_ms() {
+    // After the shorter outage the successor has no cause to withdraw.
+    for (ago_ms, (down_ms, cut_ms)) in
+        moments_ms().flat_map(|ago_ms| [(ago_ms, (2_000, 450)), (ago_ms, (650, 350))])
+    {
         let mut stage = Stage::new("s0a", false, ago_ms)?;
-        stage.pause(&FAILING, 2_000)?;
-        stage.run(450)?;
+        stage.pause(&FAILING, down_ms)?;
+        stage.run(cut_ms)?;
         let others = ["s0b", "s0c", "s1a", "s1b", "s1c"];
         stage.cut(&["s0a"], &others, 1_000)?;
         stage.cut(&others, &["s0a"], 1_000)?;
@@ -288,6 +293,26 @@ fn no_session_run_with_outages_fails() {
     assert_eq!(summary.failures, []);
 }
 
+#[test]
+fn a_crowd_of_short_pipelines_does_not_wait_out_its_deadline_at_hot_keys() -> TestResult {
+    let (mut stage, delegate, mut waits_us) = (Stage::sending("s1b", "", 0)?, node("s1b")?, Vec::new());
+    let mut clients =
+        Vec::from_iter((0..100).map(|_| (stage.sessions.connect(&stage.cluster.world, delegate), 0, 0)));
+    for step in 0..2_000 {
+        let now_us = stage.cluster.world.now_us();
+        for (client, sent, sent_us) in &mut clients {
+            if stage.sessions.replies(*client).len() == *sent {
+                waits_us.extend((step > 1_000).then_some(now_us - *sent_us));
+                stage.sessions.send(*client, "INCR b\r\nINCR a\r\n");
+                (*sent, *sent_us) = (*sent + 2, now_us);
+            }
+        }
+        stage.run(2)?;
+    }
+    let mean_us = waits_us.iter().sum::<u64>() / waits_us.len() as u64;
+    ensure(mean_us < 300_000, mean_us)
+}
+
 /// Blocking pops share a transaction once their pipeline is 0.1 s behind.
 #[test]
 fn a_withdrawn_pop_is_refused_and_takes_nothing() -> TestResult {
@@ -306,4 +331,14 @@ fn a_withdrawn_pop_is_refused_and_takes_nothing() -> TestResult {
         was_partial |= popped[0] < 30 && popped[1] == 30;
     }
     ensure(was_partial, "no pop was withdrawn")
+}
+
+/// An open bug: `journal/bugs/pops-run-singly-after-a-failure.md`.
+#[test]
+#[should_panic(expected = "the pops run one by one")]
+fn pops_share_transactions_again_once_their_shard_is_back() {
+    let pushes = ["b", "a"].map(|key| format!("RPUSH {key}{}\r\n", " x".repeat(30))).concat();
+    let mut stage = Stage::sending("s1b", &(pushes + &"BLPOP b 0\r\nBLPOP a 0\r\n".repeat(30)), 36).unwrap();
+    stage.pause(&FAILING, 1_000).and_then(|()| stage.run(4_000)).unwrap();
+    assert_eq!(stage.sessions.replies(stage.client).len(), 62, "the pops run one by one");
 }

@@ -1,6 +1,6 @@
 //! Shards in which no majority saves within a second.
 
-use skein_data::{Answer, Output};
+use skein_data::{Answer, Level, Output};
 use skein_protocol::{Settings, Ticket};
 use skein_sim::world::Device;
 
@@ -316,8 +316,8 @@ fn five_replicas_serve_with_a_hung_disk_a_slow_one_and_a_broken_link() {
 }
 
 /// Each replica is sound (`.`), slow, hung or dead, and each pair of letters is a link that is cut one way.
-fn commits_across_broken_links(replicas: &str, cuts: &str, save_ms: u64) -> TestResult<u64> {
-    let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+fn commits_across_broken_links(replicas: &str, cuts: &str, save_ms: u64, level: Level) -> TestResult<u64> {
+    let mut cluster = TestCluster::new(Settings { replicas: 5, level, ..settings(1) })?;
     for (node, state) in cluster.world.nodes().zip(replicas.chars()) {
         match state {
             's' => cluster.world.slow_down(node, save_ms * 1_000),
@@ -348,8 +348,10 @@ fn five_replicas_take_turns_until_one_can_lead_across_broken_links() -> TestResu
         ("..shh", "ab ba", 2_459),
         ("hs...", "de", 2_049),
     ] {
-        let commits = commits_across_broken_links(replicas, cuts, save_ms)?;
-        ensure(commits >= 7, (replicas, commits))?;
+        for level in [Level::GROUPS, Level::NEWEST] {
+            let commits = commits_across_broken_links(replicas, cuts, save_ms, level)?;
+            ensure(commits >= 7, (replicas, level, commits))?;
+        }
     }
     Ok(())
 }
@@ -359,7 +361,7 @@ fn five_replicas_find_the_leader_that_needs_no_slow_disk() -> TestResult {
     for (replicas, cuts, save_ms) in
         [("h.s..", "de", 1_198), (".d..s", "ad da", 1_345), ("..h.s", "da", 2_582)]
     {
-        let commits = commits_across_broken_links(replicas, cuts, save_ms)?;
+        let commits = commits_across_broken_links(replicas, cuts, save_ms, Level::NEWEST)?;
         ensure(commits >= 500, (replicas, commits))?;
     }
     Ok(())
@@ -503,9 +505,7 @@ fn cross_shard_writers_of_one_key_are_served_on_slow_disks() -> TestResult {
     Ok(())
 }
 
-/// An open bug: `journal/bugs/five-replicas-elect-slowly-beside-a-hung-disk.md`.
 #[test]
-#[should_panic(expected = "nothing commits in 20 s")]
 fn five_replicas_soon_serve_with_a_hung_disk_a_slow_one_a_dead_one_and_a_broken_link() {
     let commits = || -> TestResult<bool> {
         let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
@@ -514,14 +514,35 @@ fn five_replicas_soon_serve_with_a_hung_disk_a_slow_one_a_dead_one_and_a_broken_
         cluster.world.crash(node("s0e")?, 0);
         cluster.world.cut(node("s0b")?, node("s0d")?, FOR_EVER_US);
         cluster.world.cut(node("s0d")?, node("s0b")?, FOR_EVER_US);
-        let mut tickets = Vec::new();
-        for second in 0..20 {
-            for name in ["s0a", "s0b", "s0c", "s0d"] {
-                tickets.push(cluster.ask(name, &format!("set k{second}{name}0 a"))?);
-            }
-            cluster.run(SECOND_US)?;
+        commits_in_20_s(&mut cluster, &["s0a", "s0b", "s0c", "s0d"])
+    };
+    assert!(commits().unwrap(), "nothing commits in 20 s");
+}
+
+fn commits_in_20_s(cluster: &mut TestCluster, names: &[&str]) -> TestResult<bool> {
+    let mut tickets = Vec::new();
+    for second in 0..20 {
+        for name in names {
+            tickets.push(cluster.ask(name, &format!("set k{second}{name}0 a"))?);
         }
-        Ok(tickets.into_iter().any(|ticket| has_committed(&cluster, ticket)))
+        cluster.run(SECOND_US)?;
+    }
+    Ok(tickets.into_iter().any(|ticket| has_committed(cluster, ticket)))
+}
+
+/// An open bug: `journal/bugs/five-replicas-elect-slowly-beside-a-hung-disk.md`.
+#[test]
+#[should_panic(expected = "nothing commits in 20 s")]
+fn five_replicas_soon_serve_with_two_dead_two_slow_disks_and_a_broken_link() {
+    let commits = || -> TestResult<bool> {
+        let mut cluster = TestCluster::new(Settings { replicas: 5, ..settings(1) })?;
+        for (slow, save_us, dead) in [("s0a", 1_675_085, "s0b"), ("s0d", 2_579_728, "s0e")] {
+            cluster.world.slow_down(node(slow)?, save_us);
+            cluster.world.crash(node(dead)?, 0);
+        }
+        cluster.world.cut(node("s0a")?, node("s0c")?, FOR_EVER_US);
+        cluster.world.cut(node("s0c")?, node("s0a")?, FOR_EVER_US);
+        commits_in_20_s(&mut cluster, &["s0a", "s0c", "s0d"])
     };
     assert!(commits().unwrap(), "nothing commits in 20 s");
 }
