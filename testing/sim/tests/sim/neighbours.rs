@@ -347,6 +347,9 @@ fn an_heir_ends_a_withdrawn_part_whose_outcome_it_learns_at_once() -> TestResult
             stage.cluster.world.stall(node(name)?, Device::Log, 200_000);
         }
         stage.settle()?;
+        let world = &stage.cluster.world;
+        let open = world.leader(0).and_then(|leader| world.status(leader)).map(|it| it.open_transactions);
+        ensure(open == Some(0), (ago_ms, open))?;
     }
     Ok(())
 }

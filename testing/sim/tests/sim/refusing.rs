@@ -139,7 +139,10 @@ fn token(cluster: &TestCluster) -> TestResult<Token> {
 /// Here the shard that has stalled goes on answering, and only its disks hang. The other leader then gives the flush up.
 #[test]
 fn a_stall_lengthens_no_deadline() -> TestResult {
-    for (delegate, stall) in [("s1a", 250), ("s1b", 170), ("s1b", 250), ("s1c", 330)] {
+    let stalls = [("s1a", 250), ("s1b", 170), ("s1b", 250), ("s1c", 330)];
+    for ((delegate, stall), steps) in
+        stalls.into_iter().flat_map(|it| [(it, "flush"), (it, "get x0, get x1")])
+    {
         let mut cluster = TestCluster::new(settings(2))?;
         cluster.run(1_000 * DELAY_US)?;
         let nodes = ["s0a", "s0b", "s0c"].map(node).into_iter().collect::<TestResult<Vec<_>>>()?;
@@ -148,10 +151,11 @@ fn a_stall_lengthens_no_deadline() -> TestResult {
         cluster.run((stall + 20) * DELAY_US)?;
         cluster.committed_after_us(write)?;
         nodes.iter().for_each(|&node| cluster.world.stall(node, Device::Log, 10_000 * DELAY_US));
-        let ticket = cluster.ask_under(Some(token(&cluster)?), delegate, "flush")?;
+        let token = (steps == "flush").then(|| token(&cluster)).transpose()?;
+        let ticket = cluster.ask_under(token, delegate, steps)?;
         cluster.run(800 * DELAY_US)?;
         let reply = cluster.world.reply(ticket);
-        ensure(matches!(reply, Some(Err(_))), (delegate, stall, reply))?;
+        ensure(matches!(reply, Some(Err(_))), (delegate, stall, steps, reply))?;
     }
     Ok(())
 }
