@@ -49,7 +49,7 @@ A round of a pipeline that writes to several shards takes nine message delays an
 If each unit needs all of the round's shards, it takes four delays and one sync. Single commands and blocks, `ASYNC` requests, reads, and pipelines of one shard are as before.
 
 On a machine with over ten times as much work as cores, 100 connections that pipelined `INCR`s of the same two keys fell from 190 rounds a second (a release build) to 61 (a debug build), and some were refused.
-So a pipeline of up to eight commands that would have to wait for a hot key's window is now sent apart. Longer ones still pay.
+So a pipeline of up to eight commands that would have to wait for a hot key's window is now sent apart. Longer ones still pay. Under less load the same pair of builds then made 418 and 171 rounds a second, with no refusal.
 
 A withdrawn command is refused although its own shard is healthy, and is told so only once the failed shard is back. It used to succeed then.
 
