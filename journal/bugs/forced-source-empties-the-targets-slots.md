@@ -16,7 +16,7 @@ A forced shard sends the moves that it was told of before it answers a query abo
 
 ## Test
 
-The two tests of `histories::flips` catch `LostFlipIsAbandoned` and `RefusalOvertakesNewsOfFlip`.
+`histories::flips::a_target_keeps_its_rows_…` catches `LostFlipIsAbandoned`. For `RefusalOvertakesNewsOfFlip` it checks that the news is sent. The test of a forced target passes even with that mutant, for a reason that was not traced, so that direction is known only from reading.
 
 ## Cost
 

@@ -55,10 +55,16 @@ impl Source {
     /// from. They would otherwise be gone once those have been replaced. This needs the role `admin`.
     pub async fn hand_down(&self, shard: ShardId, heir: &str) -> Result<(), FeedError> {
         let directory = self.nodes.directory();
+        let logs = (0..directory.shards).filter(|&log| directory.holders(log) == directory.holders(shard));
+        self.copy_from_peers(Vec::from_iter(logs), shard, heir).await
+    }
+
+    async fn copy_from_peers(&self, logs: Vec<ShardId>, shard: ShardId, heir: &str) -> Result<(), FeedError> {
+        let directory = self.nodes.directory();
         let mut peers = self.answering(directory.holders(shard)).await?;
         peers.retain(|&peer| peer != heir);
         let mut failure = None;
-        for id in (0..directory.shards).filter(|&log| directory.holders(log) == directory.holders(shard)) {
+        for id in logs {
             let log = format!("{}/{id}", directory.cluster);
             let holders = (id == shard).then_some(heir).into_iter().chain(peers.iter().copied());
             let mut union = Union::new(self, &log, holders).await?;
@@ -81,7 +87,8 @@ impl Source {
         let directory = self.nodes.directory();
         let up = self.answering(directory.holders(shard)).await?;
         match up.iter().find(|&&peer| peer != leaving).filter(|_| up.contains(&leaving)) {
-            Some(peer) => self.hand_down(shard, peer).await,
+            // It has been given the logs of removed shards already.
+            Some(peer) => self.copy_from_peers(vec![shard], shard, peer).await,
             None => Ok(()),
         }
     }

@@ -39,6 +39,10 @@ struct Held {
 }
 
 impl Hearsay {
+    pub fn is_held(&self) -> bool {
+        self.held.is_some()
+    }
+
     /// Answers can come out of order, even from a former process.
     fn hold(&mut self, from: NodeId, mut epochs: Epochs, history: &History, cx: &Context) {
         if let Some(held) =
@@ -147,14 +151,13 @@ impl Group {
         histories[usize::from(from.replica)] = Some((history.clone(), cx.now_us));
     }
 
-    /// Takes the epochs of the held answer, if that still stands. Returns whether there was one.
-    pub(super) fn take_hearsay(&mut self, cx: &mut Context) -> bool {
-        let Some(Held { from, epochs, .. }) = self.hearsay.held.take() else { return false };
+    /// Takes the epochs of the held answer, if that still stands.
+    pub(super) fn take_hearsay(&mut self, cx: &mut Context) {
+        let Some(Held { from, epochs, .. }) = self.hearsay.held.take() else { return };
         let stands = matches!(&self.phase, Phase::Recovering(it) if it.answered().any(|replica| replica == from.replica));
         if stands && epochs.of(from) == self.hard.epochs.of(from) {
             self.learn_epochs(epochs, cx);
         }
-        true
     }
 
     /// The same, unless the answer is that of `from`.

@@ -208,11 +208,14 @@ impl Recovery {
 impl Group {
     pub(super) fn tick_recovery(&mut self, cx: &mut Context) {
         let Phase::Recovering(recovery) = &self.phase else { return };
+        if self.hearsay.is_held() && self.has_heard_enough(recovery, cx) {
+            self.take_hearsay(cx);
+            return self.tick_recovery(cx);
+        }
         let stage = recovery.stage;
         match stage {
             Stage::Copy(fence) => return self.copy_log(fence, cx),
             _ if !self.has_heard_enough(recovery, cx) => return self.ask_peers(cx),
-            _ if self.take_hearsay(cx) => {}
             Stage::Probe if cx.settings.replicas > 3 => self.recovery().begin_round(Stage::Recheck, cx),
             Stage::Probe | Stage::Recheck => self.raise_fence(cx),
             Stage::Fence(fence) => self.recovery().begin_round(Stage::Confirm(fence), cx),
