@@ -446,7 +446,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
-- [A node looks for the leader of a shard that it has never needed](gossip-link-starts-a-search.md)
+- [A node looked for the leader of a shard that it had never needed](gossip-link-starts-a-search.md)
 - [A saved cursor was rejected, and the first word of `force-apply` ignored](byte-order-marks.md)
 - [Two failed audits and three suspicions about moves, staged](suspicions-about-moves-staged.md)
 - [`skein status` called a healthy shard unavailable](status-misses-a-successor.md)

@@ -1,6 +1,6 @@
-# A node looks for the leader of a shard that it has never needed
+# A node looked for the leader of a shard that it had never needed
 
-Status: open. Found by the simulator, and not shown on real processes. No request is delayed or answered wrongly.
+Status: fixed. Found by the simulator, and not shown on real processes. No request is delayed or answered wrongly.
 
 ## How it showed
 
@@ -10,10 +10,14 @@ Two fresh seeds with moves broke genuineness: a node asked a shard who leads it,
 
 The news of a move links all shards. If a link to a leader closes, a node that has any work at all looks for the successor, whichever shards that work needs.
 
+## Fix
+
+Unless it has subscribers, it looks only if it has ever asked that shard for something, or been asked by it.
+
 ## Test
 
-`moves::a_node_does_not_look_for_a_leader_that_it_has_only_told_of_a_move` is expected to fail.
+`moves::a_node_does_not_look_for_a_leader_that_it_has_only_told_of_a_move`, with the mutant `StrangersLossStartsASearch`.
 
-## Attempts that failed
+## Cost
 
-None was built. The search could be kept to the shards that the directory has had as partners. Blocked clients and subscribers would then have to count as such.
+Its first request for such a shard may go to the former leader.

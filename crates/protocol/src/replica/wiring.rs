@@ -66,11 +66,12 @@ impl Replica {
                 // Every node of the cluster may have had a link to it. Were they all to look for its successor, their
                 // probes would hold up the election. One that has no work finds out when it next sends something.
                 let is_peer = peer.shard == cx.me.shard;
-                if is_peer
-                    || self.delegate.needs_sweeping()
+                let has_work = self.delegate.needs_sweeping()
                     || !self.waiters.is_empty()
+                    || self.scheduler.as_ref().is_some_and(Scheduler::needs_sweeping);
+                if is_peer
                     || self.listener.is_listening()
-                    || self.scheduler.as_ref().is_some_and(Scheduler::needs_sweeping)
+                    || (has_work && self.directory.was_partner(peer.shard))
                 {
                     self.directory.lose(peer, cx);
                 }

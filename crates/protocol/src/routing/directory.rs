@@ -353,6 +353,11 @@ impl Directory {
         self.shards[usize::from(from.shard)].partner_us = Some(cx.now_us);
     }
 
+    /// Whether it has ever asked the shard for something, or been asked by it.
+    pub fn was_partner(&self, shard: ShardId) -> bool {
+        self.shards[usize::from(shard)].partner_us.is_some()
+    }
+
     /// The other shards that it has worked with lately.
     pub fn partners(&self, cx: &Context) -> impl Iterator<Item = ShardId> {
         let is_recent = |at_us| cx.now_us - at_us < cx.timing.quorum_us;

@@ -498,24 +498,19 @@ fn a_shard_serves_nothing_before_it_has_adopted_a_required_move() -> TestResult 
     ensure(outputs == [None, None], outputs)
 }
 
-/// An open bug: `journal/bugs/gossip-link-starts-a-search.md`.
 #[test]
-#[should_panic(expected = "has no business sending")]
-fn a_node_does_not_look_for_a_leader_that_it_has_only_told_of_a_move() {
-    let play = || -> TestResult {
-        use skein_sim::world::{Conditions, World};
-        let (mut cluster, stranger) = (TestCluster::new(settings(3))?, node("s2a")?);
-        // Unlike the usual one, this world's leaders have not been introduced.
-        cluster.world = World::new(settings(3), Conditions::exact(DELAY_US), 0, 0);
-        cluster.run(100 * DELAY_US)?;
-        ensure(move_slot(&mut cluster, "s0a", "n0", 1)?.is_ok(), "the move")?;
-        cluster.run(500 * DELAY_US)?;
-        cluster.world.crash(stranger, 0);
-        for name in ["s0a", "s1a"] {
-            cluster.ask(name, "set x0 a, set x1 a")?;
-            cluster.world.hint_lost(node(name)?, stranger, 1);
-        }
-        cluster.run(100 * DELAY_US)
-    };
-    play().unwrap();
+fn a_node_does_not_look_for_a_leader_that_it_has_only_told_of_a_move() -> TestResult {
+    use skein_sim::world::{Conditions, World};
+    let (mut cluster, stranger) = (TestCluster::new(settings(3))?, node("s2a")?);
+    // Unlike the usual one, this world's leaders have not been introduced.
+    cluster.world = World::new(settings(3), Conditions::exact(DELAY_US), 0, 0);
+    cluster.run(100 * DELAY_US)?;
+    ensure(move_slot(&mut cluster, "s0a", "n0", 1)?.is_ok(), "the move")?;
+    cluster.run(500 * DELAY_US)?;
+    cluster.world.crash(stranger, 0);
+    for name in ["s0a", "s1a"] {
+        cluster.ask(name, "set x0 a, set x1 a")?;
+        cluster.world.hint_lost(node(name)?, stranger, 1);
+    }
+    cluster.run(100 * DELAY_US)
 }
