@@ -12,7 +12,7 @@ A replaced server had a way of closing clients of its own. It closed the connect
 
 ## Fix
 
-That way is gone. A replacement closes clients as a signal, a restart and the removal of a shard do, in `run/stopping.rs`: first the ports, then idle connections, then the input of the rest. If the successor falls silent before it takes over, the ports open again.
+That way is gone. A replacement closes clients as a signal, a restart and the removal of a shard do, in `run/stopping.rs`: first the ports, then idle connections, then the input of the rest. If the successor then falls silent, the ports stay closed, and the server leads only if no other can. Below level 3 it leads as usual, so its ports must open again.
 
 That shared way had a gap too: a connection whose handshake ended after the last step could still start writes. It is now closed unread.
 
@@ -20,9 +20,13 @@ The other ends are not planned. A node that is shut out by its peers, as after `
 
 ## Test
 
-`a_replaced_server_answers_every_write_of_clients_that_keep_coming_back` and `a_server_takes_clients_again_if_its_successor_dies_before_it_takes_over` in the cluster tests, and
+`a_replaced_server_answers_every_write_of_clients_that_keep_coming_back` and `a_server_takes_no_clients_while_its_promoted_successor_may_come_back` in the cluster tests, and
 `a_connection_whose_handshake_ends_while_the_last_answers_are_awaited_starts_no_write` in `skein-server`.
 
 ## Cost
 
 The old server refuses connections for its last 2 s, even if it is its shard's only replica. The successor still takes over after a fixed time, so a write that takes over 1.4 s then, as when its shard is down, stays unanswered. A stop allows 2 s.
+
+## Attempts that failed
+
+At first the ports always opened again. A model testing that killed the successor during the drain. It took over without notice when it came back, and 9 elements were lost. That can still happen below level 3, or if the old server has restarted meanwhile.

@@ -28,6 +28,8 @@ pub(crate) struct Condition {
     pub awaits_snapshot: bool,
     /// It is about to stop, or a successor to take its place.
     pub is_leaving: bool,
+    /// Its successor is silent, so it leads if no other replica can.
+    pub stands_in: bool,
     pub stalls: ProcessStalls,
 }
 
@@ -59,11 +61,12 @@ impl Condition {
 
     /// Whether it could win an election at all.
     pub fn can_campaign(&self, cx: &Context) -> bool {
-        !self.awaits_snapshot && !self.log_hangs(cx) && !self.is_leaving
+        !self.awaits_snapshot && !self.log_hangs(cx) && (!self.is_leaving || self.stands_in)
     }
 
     pub fn fitness(&self, cx: &Context) -> Fitness {
         match () {
+            () if self.is_leaving => Fitness::Unfit,
             () if !self.can_campaign(cx) || self.store_wait_us > UNFIT.us(cx) => Fitness::Unfit,
             () if self.store_lags || self.is_congested => Fitness::Behind,
             () if !self.stalls.is_rare() || self.is_disk_full => Fitness::Able,
@@ -86,6 +89,8 @@ impl Group {
             is_disk_full: self.full_disks.own,
             awaits_snapshot: self.awaiting_snapshot,
             is_leaving: self.handover.is_stopping || self.handover.is_draining,
+            stands_in: self.handover.is_draining
+                && !(self.handover.is_stopping || self.handover.has_successor() || self.is_retired(cx)),
             stalls: cx.stalls,
         }
     }

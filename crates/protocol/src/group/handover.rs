@@ -146,7 +146,9 @@ impl Group {
     pub(super) fn tick_handover(&mut self, cx: &mut Context) {
         let timeout_us = SUCCESSOR_TIMEOUT_QUORUMS * cx.timing.quorum_us;
         self.handover.successor.take_if(|successor| cx.now_us - successor.heard_us > timeout_us);
-        self.handover.is_draining =
+        // A promotion cannot be cancelled, and a successor that comes back takes over without notice.
+        self.handover.is_draining &= cx.settings.level >= skein_data::Level::THIRD;
+        self.handover.is_draining |=
             self.is_retired(cx) || self.handover.successor.is_some_and(|it| it.wants_drain);
 
         // A peer that has answered may have fallen silent, and the shard must not wait for the recovery's long timeout.
