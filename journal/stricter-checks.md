@@ -472,10 +472,11 @@ A model review that wrote none of these changes read them, and ran nothing.
 
 **Looser:**
 
-- `cold_reads_never_stall_an_event_loop` sends 5 waves, where it sent 20 while it was expected to fail.
-- The checkpoint of inherited replies is measured with a reply that grows, and after a longer wait, in place of the former staging.
-- The tests of exports skip blank lines at either end, and the failed write of a change log has another size.
+- `cold_reads_never_stall_an_event_loop` sends 5 waves, where it sent 20 while it was expected to fail. Its author saw five fail without the fix.
+- The tests of exports skip blank lines at either end, and the failed write of a change log has another size. A new test has the small one.
 - The rolling restart that forbids refusals keeps its load and assertions, but runs alone, and so no longer meets other tests' load.
 
 **As strict:** `a_blocked_reader_gets_an_entry_that_is_trimmed_at_once` now supplies the kept entry itself, and the simulator tests that a leader keeps it. A replaced node closes its connections as a stopping one does, so one case serves for both.
 The rest follow changed code or add cases. `cold_overload.rs` demands every reply again, and the list of failing load seeds only shrank.
+
+**The review missed one.** The seeds with cold stores took every seed modulo their first, which turned resizing off in all runs. Three mutants survived, and so showed it. The sweep now asserts that a sample of its runs resize, and two of those mutants have directed tests.

@@ -181,6 +181,14 @@ fn no_seed_with_resizing_fails() {
     let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
     let run = |number| skein_sim::run(skein_sim::seed_with_resizing(number));
     assert_eq!(skein_sim::sweep(0..2_000, jobs.try_into().unwrap(), run, |_| {}).failures, []);
+
+    // Those runs did add a shard and remove one.
+    for number in (0..2_000).step_by(199) {
+        let mut trace = Vec::new();
+        assert_eq!(skein_sim::trace(skein_sim::seed_with_resizing(number), &mut trace).unwrap(), run(number));
+        let trace = String::from_utf8_lossy(&trace);
+        assert!(trace.contains("gets Add(") && trace.contains("gets Remove("), "{number} does not resize");
+    }
 }
 
 #[test]
@@ -361,4 +369,44 @@ fn an_eviction_fits_no_later_roster_and_no_move_to_its_shards() -> TestResult {
         ensure(matches!(verdict, Verdict::Yes(_)) == fits, shard)?;
     }
     Ok(())
+}
+
+/// Of two shards.
+fn remove_shard_1(cluster: &mut TestCluster) -> TestResult {
+    let leader = node("s1a")?;
+    cluster
+        .world
+        .move_slots(leader, MoveOrder { first: SLOTS / 2, last: SLOTS - 1, to: 0, bytes_per_s: u64::MAX });
+    cluster.run_until("s1a", "ends its order: Ok")?;
+    for change in [RosterChange::Leave(1), RosterChange::Remove(1)] {
+        cluster.run(5_000 * DELAY_US)?;
+        cluster.world.change_roster(leader, change);
+    }
+    cluster.run(5_000 * DELAY_US)?;
+    let map = cluster.world.latest_map();
+    ensure(map.roster().is_removed(1), map.roster())
+}
+
+#[test]
+fn the_writes_of_a_dead_delegate_are_forgotten_once_its_shard_is_removed() -> TestResult {
+    let mut cluster = TestCluster::new(Settings { listed_shards: vec![0, 1, 2], ..settings(2) })?;
+    cluster.call("s1b", "set x0 a")?;
+    cluster.world.crash(node("s1b")?, 100);
+    remove_shard_1(&mut cluster)?;
+    let remembered = cluster.world.status(node("s0a")?).map(|status| status.remembered_transactions);
+    ensure(remembered == Some(0), remembered)
+}
+
+#[test]
+fn a_node_hangs_up_on_a_write_that_is_in_doubt_at_a_removed_shard() -> TestResult {
+    let mut cluster = TestCluster::new(Settings { listed_shards: vec![0, 1, 2], ..settings(2) })?;
+    cluster.call("s0b", "set x1 a")?;
+    for name in ["s1a", "s1b", "s1c"] {
+        cluster.world.cut(node(name)?, node("s0b")?, 100_000 * DELAY_US);
+    }
+    let ticket = cluster.ask("s0b", "set x1 b")?;
+    cluster.run(10 * DELAY_US)?;
+    remove_shard_1(&mut cluster)?;
+    let has_hung_up = cluster.lines.iter().any(|line| line.text == format!("hangs up on #{ticket}"));
+    ensure(has_hung_up && cluster.world.reply(ticket).is_none(), cluster.world.reply(ticket))
 }
