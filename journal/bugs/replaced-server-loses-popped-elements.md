@@ -1,6 +1,6 @@
 # The planned replacement of a live server lost popped elements
 
-Status: fixed. Found by a model testing queues during operations. 0.2.0 has it too.
+Status: open for `replace --now`, and for a successor that comes back after the old server has restarted. Otherwise fixed. Found by a model testing queues during operations. 0.2.0 has it too.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ The other ends are not planned. A node that is shut out by its peers, as after `
 ## Test
 
 `a_replaced_server_answers_every_write_of_clients_that_keep_coming_back` and `a_server_takes_no_clients_while_its_promoted_successor_may_come_back` in the cluster tests, and
-`a_connection_whose_handshake_ends_while_the_last_answers_are_awaited_starts_no_write` in `skein-server`.
+`a_connection_whose_handshake_ends_while_the_last_answers_are_awaited_starts_no_write` in `skein-server`. The script in `testing/known-bugs` shows the loss with `--now`.
 
 ## Cost
 

@@ -178,7 +178,11 @@ impl ShardWindows {
             if at >= self.shards.len() {
                 self.shards.resize(at + 1, None);
             }
-            let new = || ShardWindow { size: HEADROOM * least_size(cx), ..Default::default() };
+            let new = || ShardWindow {
+                size: HEADROOM * least_size(cx),
+                spare: least_size(cx),
+                ..Default::default()
+            };
             let window = self.shards[at].get_or_insert_with(new);
             window.was_empty |= window.in_flight == 0;
             window.in_flight += footprint.width;
