@@ -354,6 +354,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [A deserted move blocked all others while leaders kept changing](deserted-move-outlasts-short-terms.md)
 - [A few runaway scripts get other long ones refused](runaways-get-long-scripts-refused.md)
 - [A pipeline's blocking pops run one by one after a shard has failed briefly](pops-run-singly-after-a-failure.md)
 - [An overloaded node keeps new connections waiting](overload-keeps-new-connections-waiting.md)

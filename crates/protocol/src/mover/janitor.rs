@@ -16,6 +16,8 @@ use crate::context::Context;
 pub(super) struct Janitor {
     /// The shard's move, and since when it has been so.
     watched: Option<(Move, u64)>,
+    /// The same when this replica last led. Leaders may change too often for any one term to outlast a move.
+    watched_before: Option<(Move, u64)>,
     cancelling: Chore,
     dropping: Option<Dropping>,
     /// Entries of the expiry index whose keys are another shard's.
@@ -76,6 +78,10 @@ pub(super) fn own_slots(first: u16, last: u16, cx: &Context) -> Handover {
 }
 
 impl Janitor {
+    pub fn for_next_term(&self) -> Self {
+        Self { watched_before: self.watched.or(self.watched_before), ..Self::default() }
+    }
+
     pub fn is_busy(&self) -> bool {
         self.watched.is_some()
             || self.dropping.is_some()
@@ -108,8 +114,9 @@ impl Janitor {
     fn cancel(&mut self, is_pursued: impl Fn(MoveId) -> bool, tools: &mut Tools) {
         self.cancelling.poll(tools);
         let (cx, moving) = (&tools.env.cx, tools.scheduler.slots.ownership.state().moving);
+        let watched = self.watched.or(self.watched_before.take());
         self.watched =
-            self.watched.filter(|(watched, _)| Some(*watched) == moving).or(moving.zip(Some(cx.now_us)));
+            watched.filter(|(watched, _)| Some(*watched) == moving).or(moving.zip(Some(cx.now_us)));
         let Some((Move { id, handover, .. }, since_us)) = self.watched else { return };
         let (me, is_source) = (cx.me.shard, handover.from == cx.me.shard);
         let is_over = if is_source {

@@ -205,7 +205,8 @@ impl Mover {
         if self.attempt.is_some() {
             cx.report(Event::Moved(Err(MoveError::NotLeader)));
         }
-        *self = Self { last_errand: self.last_errand, ..Self::default() };
+        *self =
+            Self { last_errand: self.last_errand, janitor: self.janitor.for_next_term(), ..Self::default() };
     }
 
     #[inline]

@@ -514,3 +514,18 @@ fn a_node_does_not_look_for_a_leader_that_it_has_only_told_of_a_move() -> TestRe
     }
     cluster.run(100 * DELAY_US)
 }
+
+#[test]
+fn a_target_cancels_a_deserted_move_however_often_its_leader_changes() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    order(&mut cluster, "s0a", "n0", 1)?;
+    cluster.run_until("s0a", "action: Load")?;
+    for name in ["s0a", "s0b", "s0c"] {
+        cluster.world.crash(node(name)?, 0);
+    }
+    for _ in 0..6 {
+        cluster.run(900 * DELAY_US)?;
+        cluster.world.transfer_leadership(cluster.world.leader(1).ok_or("no leader")?);
+    }
+    ensure(cluster.lines.iter().any(|line| line.text.contains("action: Cancel")), "the move stays")
+}
