@@ -175,14 +175,17 @@ fn a_full_shard_gives_a_large_value_to_a_block_that_writes_elsewhere() {
 
 #[test]
 fn a_deposed_leader_refuses_a_read_instead_of_giving_an_old_value() -> TestResult {
-    let (mut cluster, deposed) = (TestCluster::new(settings(1))?, node("s0a")?);
-    cluster.call("s0a", "set x0 old")?;
-    for other in [node("s0b")?, node("s0c")?] {
-        cluster.world.cut(deposed, other, 10_000 * DELAY_US);
-        cluster.world.cut(other, deposed, 10_000 * DELAY_US);
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s1a", "set x0 old")?;
+    for behind in ["s0a", "s1a", "s1b", "s1c"] {
+        for ahead in ["s0b", "s0c"] {
+            cluster.world.cut(node(behind)?, node(ahead)?, 10_000 * DELAY_US);
+            cluster.world.cut(node(ahead)?, node(behind)?, 10_000 * DELAY_US);
+        }
     }
     cluster.call("s0b", "set x0 new")?;
-    let read = cluster.ask("s0a", "get x0")?;
+    let reads = [cluster.ask("s0a", "get x0")?, cluster.ask("s1a", "get x0")?];
     cluster.run(1_000 * DELAY_US)?;
-    ensure(matches!(cluster.world.reply(read), Some(Err(_))), cluster.world.reply(read))
+    let replies = reads.map(|read| cluster.world.reply(read));
+    ensure(matches!(replies, [Some(Err(_)), Some(Err(_))]), replies)
 }
