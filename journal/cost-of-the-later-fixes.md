@@ -23,3 +23,14 @@ The method is the same, and again every run committed 57,559 a second with a cle
 | 9eb8b195 | 250, 236, 255 | 24.9, 69.5, 21.8 | 5.28, 5.08, 5.25 |
 
 Bookings show no cost. The run with 69.5 ms waited longest for the host's cores. A pipeline that writes to several shards takes 39% longer, most likely for [the fix of pipelined neighbours](bugs/pipelined-neighbour-locks-a-healthy-key.md).
+
+## From a94603e8 to fb9ee42f
+
+By the same method, with the same rate and clean audits:
+
+| Build | Servers' CPU for a booking, µs | Cross-shard p99, ms | The `SET`s, s |
+| --- | --- | --- | --- |
+| 0.2.0 | 253, 256, 258 | 24.2, 21.1, 23.5 | 3.85, 3.78, 3.77 |
+| fb9ee42f | 260, 263, 264 | 21.6, 22.1, 22.1 | 8.56, 8.75, 8.67 |
+
+A booking takes 2.7% more CPU, and 1.7% in three earlier pairs. A pipeline that writes to several shards takes 2.3 times as long, since its votes and deliveries now commit first.

@@ -24,7 +24,7 @@ By default it restarts one node at a time for every four cores of a machine. Ser
 
 ## Test
 
-`rolling::restarts::nodes_that_share_few_cores_restart_one_at_a_time`. It cannot also forbid every refusal: with three copies on one core of a busy machine, one run of twelve had one.
+`rolling::restarts::nodes_that_share_few_cores_restart_one_at_a_time`. `nodes_that_share_few_cores_restart_and_nobody_is_refused` forbids every refusal, and runs alone: with three copies on one core of a busy machine, one run of twelve had one.
 
 The test with the fault check's contended load keeps its excuse for a busy machine, because its control fails too. On one core beside three busy loops, patient clients got 7 refusals in 40 s without a restart, and 26 with 36 restarts of nodes.
 All said that a shard was overloaded or a key held, or that a script's keys kept changing.
