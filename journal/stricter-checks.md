@@ -480,3 +480,13 @@ A model review that wrote none of these changes read them, and ran nothing.
 The rest follow changed code or add cases. `cold_overload.rs` demands every reply again, and the list of failing load seeds only shrank.
 
 **The review missed one.** The seeds with cold stores took every seed modulo their first, which turned resizing off in all runs. Three mutants survived, and so showed it. The sweep now asserts that a sample of its runs resize, and two of those mutants have directed tests.
+
+### A second review
+
+Another model read the tests that the first reviewer had changed, and accepted the checkers. It found these looser:
+
+- The comparison of consumer groups names two connections `bulk-load`, so they never meet the limit of 2 s.
+- The flood of `HDEL` and `DEL` on a full shard can pass with all of them refused.
+- A withdrawal is tested against files like those of a spare of 0.2.0, and no longer against that program.
+
+Nobody has reviewed one later change. The test of rebalancing failed once [every key of an `MSET` counted as load](bugs/hot-overlooks-pipelined-keys.md), and now waits until its own fill no longer does.

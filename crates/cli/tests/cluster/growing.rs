@@ -256,6 +256,8 @@ fn a_shard_is_removed_under_load_without_its_folder_and_the_folder_still_works()
 fn rebalancing_fills_a_new_shard_once_and_names_a_hot_tag() {
     let mut cluster = Cluster::start(2);
     cluster.write_keys(30_000);
+    // For 10 s those writes count as load, which would be moved away from the hot tag.
+    std::thread::sleep(std::time::Duration::from_secs(11));
     cluster.resize("add-shard");
     let before = cluster.slots();
     assert!(cluster.resize("rebalance --dry-run").contains("Would move") && cluster.slots() == before);
