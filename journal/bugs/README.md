@@ -444,6 +444,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [`skein bench` spun for ever if a shard had no slots](bench-spins-on-a-shard-without-slots.md)
 - [A node that was cut off kept its subscribers, who heard nothing](cut-off-node-keeps-its-subscribers.md)
 - [A failover can disconnect a subscriber that keeps up](failover-disconnects-subscribers.md)
+- [A script got a permanent error for a lifetime that was not at fault](sound-lifetime-is-blamed.md)
 
 ## Misleading reports, and small ones
 

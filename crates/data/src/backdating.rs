@@ -6,12 +6,14 @@
 use crate::{Deadline, ExpiryOp, Op, Part, Precision, Step};
 
 impl Part {
-    /// The lifetimes that it gives and whose `TTL` it reads, each with the time for which that stays the same.
+    /// The lifetimes that it gives and whose `TTL` it then reads, each with the time for which that stays the same.
     pub fn lifetimes_read_back(&self) -> impl Iterator<Item = (&Step, u64)> {
-        let reads = self.steps.iter().filter(|step| step.shows_time() == Some(Precision::Seconds));
-        let read = std::collections::BTreeSet::from_iter(reads.map(|step| &step.key));
-        let given = self.steps.iter().filter(move |step| read.contains(&step.key));
-        given.filter_map(|step| Some((step, step.expiry_op()?.first_ttl_lasts_ms()?)))
+        let steps = || self.steps.iter().enumerate();
+        let reads = steps().filter(|(_, step)| step.shows_time() == Some(Precision::Seconds));
+        let mut last_read = std::collections::BTreeMap::new();
+        last_read.extend(reads.map(|(at, step)| (&step.key, at)));
+        let given = steps().filter(move |(at, step)| last_read.get(&step.key).is_some_and(|read| read >= at));
+        given.filter_map(|(_, step)| Some((step, step.expiry_op()?.first_ttl_lasts_ms()?)))
     }
 
     /// The same part, with all its lifetimes begun `by_ms` earlier. `None` if one would be over, or is compared with another's.

@@ -142,6 +142,8 @@ pub enum Event {
     Skipped(TxnId, Destinations),
     /// As delegate, it has sent out a request under this id.
     Multicast(TxnId, Ticket),
+    /// As delegate, it has given up on this request's steps. Its further attempts only save an error, at this key's shard.
+    Failing(Ticket, Key),
     /// As delegate, it has sent out this expiry of keys, which no client has asked for.
     Expiring(TxnId, Transaction),
     /// As delegate, it has sent out a step of a move.

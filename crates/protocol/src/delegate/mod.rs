@@ -126,9 +126,9 @@ struct Job {
     /// It has waited for a failover.
     was_held: bool,
     is_resent: bool,
-    /// A leader has said that its latest attempt is [outdated](crate::Notice::Outdated).
-    is_outdated: bool,
-    /// How many such attempts it has had, and the least that one has taken.
+    /// This shard has said that its latest attempt is [outdated](crate::Notice::Outdated).
+    outdated_at: Option<ShardId>,
+    /// How many attempts its own lifetimes have outdated, and the least that any outdated one has taken.
     outdated_attempts: u8,
     quickest_us: u32,
     /// It comes from a run of scripts.
@@ -206,7 +206,7 @@ impl Job {
             misses: 0,
             was_held: false,
             is_resent: false,
-            is_outdated: false,
+            outdated_at: None,
             outdated_attempts: 0,
             quickest_us: u32::MAX,
             is_script: request.script_run.is_some(),
@@ -473,7 +473,7 @@ impl Delegate {
         }
         self.hot_keys.on_sent(&job, &hot_keys);
         self.queues.on_sent(job.windows(&hot_keys), cx);
-        job.is_outdated = false;
+        job.outdated_at = None;
         if hot_keys.is_empty() && self.direct.takes(&job, cx) {
             self.direct.push(id.sequence, job);
         } else {

@@ -105,7 +105,7 @@ impl Delegate {
     pub(super) fn dispatch(&mut self, mut job: Job, directory: &mut Directory, cx: &mut Context) {
         let fits = job.fit_full_shards(directory, cx).map_err(Wait::Disk);
         match fits.and_then(|()| self.next_step(&job, directory, cx)) {
-            Ok(_) | Err(Wait::Backoff) if job.is_outdated && job.is_overdue(cx) => {
+            Ok(_) | Err(Wait::Backoff) if job.outdated_at.is_some() && job.is_overdue(cx) => {
                 self.reply(job, Err(Refusal::Outdated), cx)
             }
             Ok(_) if job.is_overdue(cx) || job.have_guards_lapsed(cx) => {

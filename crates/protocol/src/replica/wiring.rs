@@ -161,7 +161,7 @@ impl Replica {
                 self.directory.hear(from);
                 self.waiters.on_ready(waiters, cx);
             }
-            Notice::Outdated(id) => self.delegate.on_outdated(id, cx),
+            Notice::Outdated(id) => self.delegate.on_outdated(id, from.shard, cx),
             Notice::Moved(id, hints) => self.delegate.on_moved(id, &hints, cx),
             Notice::Contended(id, contention) => {
                 self.directory.hear(from);

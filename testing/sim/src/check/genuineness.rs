@@ -144,6 +144,18 @@ impl Genuineness {
         self.attempts.insert(id, self.attempt(id.delegate, &keys_of(transaction)));
     }
 
+    /// From now on the request concerns only this one of its keys, so its other shards may hear of no further attempt.
+    pub fn on_failing(&mut self, ticket: Ticket, key: &Key) -> CheckResult {
+        let keys = &mut self.requests[ticket as usize].1;
+        keys.retain(|it| it.name == key.name);
+        ensure!(
+            !keys.is_empty(),
+            Invariant::Genuineness,
+            "#{ticket} fails at {key:?}, which it does not use"
+        );
+        Ok(())
+    }
+
     pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) {
         let (participants, keys) = &self.requests[ticket as usize];
         self.attempts.insert(id, self.attempt(participants.delegate, keys));

@@ -247,6 +247,7 @@ impl Checkers {
                     _ => Ok(()),
                 }
             }
+            Event::Failing(ticket, key) => self.genuineness.on_failing(*ticket, key),
             Event::Unanswerable(ticket) => self.on_unanswerable(ticket),
             Event::Controlling(id, control) => {
                 self.on_controlling(*id, control);

@@ -221,6 +221,7 @@ pub(super) fn event(event: &Event) -> String {
         Event::Learned(id, learned) => format!("knows the outcome of {id:?}: {}", outcome(learned)),
         Event::RanAhead(id, timestamp) => format!("runs {id:?} at once, at {timestamp:?}"),
         Event::Offered(id, _) => format!("makes an offer on {id:?}"),
+        Event::Failing(ticket, key) => format!("has #{ticket} fail at {key:?}"),
         Event::TookKeys(id, keys) => format!("gives {id:?} {} more keys", keys.len()),
         Event::Skipped(id, _) => format!("skips {id:?}"),
         Event::Delivered(id, timestamp) => format!("delivers {id:?} at {timestamp:?}"),

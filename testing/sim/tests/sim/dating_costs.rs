@@ -315,7 +315,8 @@ fn a_script_that_does_so_gets_an_error() -> TestResult {
     let script = cluster.eval("s0b", source, &["new0".into(), "new1".into()])?;
     cluster.run(2 * SECOND_US)?;
     let reply = cluster.world.reply(script);
-    ensure(matches!(reply, Some(Ok(skein_data::Answer::ScriptFailed(_)))), reply)
+    ensure(matches!(reply, Some(Ok(skein_data::Answer::ScriptFailed(_)))), reply)?;
+    Ok(cluster.world.check_settled()?)
 }
 
 /// The first request finds its node without any reading of the shards' times.

@@ -51,6 +51,7 @@ mod mutants;
 mod neighbours;
 mod offers;
 mod outdated_disks;
+mod outdated_scripts;
 mod packets;
 mod preferred_leader;
 mod readiness;

@@ -130,7 +130,6 @@ fn an_exact_copy_does_not_get_the_seal_again() -> TestResult {
     })
 }
 
-/// The keeper's answers are lost, so the seal is handed over again. Those messages come after it has been returned.
 /// `a` is confirmed beside `c` while `b` keeps its seal, so that statement is false. It costs a write only if a copy from that very stop
 /// reaches `b` before `a` or `c` does. Those two then see nothing but a planned reboot.
 #[test]
@@ -153,6 +152,7 @@ fn a_seal_that_was_never_fetched_is_harmless_once_its_keeper_has_heard_a_peer() 
     )
 }
 
+/// The keeper's answers are lost, so the seal is handed over again. Those messages come after it has been returned.
 #[test]
 fn a_late_message_does_not_deposit_it_again() -> TestResult {
     let mut shard = Shard::new(3)?;

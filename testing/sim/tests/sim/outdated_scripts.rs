@@ -1,0 +1,45 @@
+//! A script gets an error for its lifetimes only if those outdate its attempts. For any other cause it may be sent again.
+
+use skein_protocol::Refusal;
+
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, settings};
+
+/// Runs `source` in a block whose every attempt is outdated at shard 1, by the `TTL`s of many other keys.
+fn is_only_refused(source: &str, key: &str, link_ms: u64) -> TestResult {
+    let (mut settings, patience_us) = (settings(2), 200 * link_ms * DELAY_US);
+    settings.timing.refuse_us = patience_us;
+    let mut cluster = TestCluster::with_delay(settings, link_ms * DELAY_US)?;
+    let of_all = |step: fn(u64) -> String| Vec::from_iter((0..200).map(step)).join(", ");
+    cluster.run(patience_us)?;
+    let filled = cluster.ask("s1a", &of_all(|at| format!("set seat{at}-1 a for {}", 900_000 + 5 * at)))?;
+    cluster.run(patience_us)?;
+    cluster.committed_after_us(filled)?;
+    let steps = format!("set x0 a for 900000, pttl x0, {}", of_all(|at| format!("ttl seat{at}-1")));
+    let block = cluster.eval_before("s0b", source, &[key.into()], &steps)?;
+    cluster.run(3 * patience_us)?;
+    let reply = cluster.world.reply(block);
+    ensure(reply == Some(&Err(Refusal::Outdated)), reply)
+}
+
+#[test]
+fn a_lifetime_is_not_blamed_for_a_ttl_that_was_read_before_it() -> TestResult {
+    is_only_refused(
+        "local old = redis.call('TTL', KEYS[1]) redis.call('SET', KEYS[1], old, 'PX', 1500)",
+        "new1",
+        10,
+    )
+}
+
+#[test]
+fn nor_for_what_another_shard_finds() -> TestResult {
+    is_only_refused("redis.call('SET', KEYS[1], 1, 'PX', 1500) return redis.call('TTL', KEYS[1])", "new0", 10)
+}
+
+#[test]
+fn nor_if_it_has_whole_seconds() -> TestResult {
+    is_only_refused(
+        "redis.call('SET', KEYS[1], 1, 'PX', 15000) return redis.call('TTL', KEYS[1])",
+        "new1",
+        100,
+    )
+}
