@@ -32,4 +32,4 @@ A feed or a backup no longer waits out an outage of every node that is longer th
 
 ## Attempts that failed
 
-None was built. The only node of a cluster ends before it knows its successor as a member, so there a reader ends with the error, and a client refuses requests.
+None was built.

@@ -20,4 +20,4 @@ Once a successor has taken over, `skein replace` copies it [what its peers have]
 
 ## Cost
 
-The command takes longer by that copy. The healer makes none, so three servers of a shard that die within `keep_changes` still take their changes with them, as three lost disks do.
+The command takes longer by that copy. [The healer made none at first.](healer-hands-down-no-changes.md)

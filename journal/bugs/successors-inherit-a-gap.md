@@ -20,7 +20,7 @@ Both commands copy the union of all replicas' intact frames of the present origi
 
 ## Cost
 
-A peer's log is read up to any gap that it is to fill, also before the promotion. `--now` skips that first copy, and a shard of one replica has no peer for it.
+A peer's log is read up to any gap that it is to fill, also before the promotion. `--now` skips that first copy.
 
 ## Attempts that failed
 

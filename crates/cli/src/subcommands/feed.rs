@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Write};
 
 use anyhow::ensure;
 use skein_client::feed::{Cursor, Event, Feed, Source};
-use skein_cluster::RemoteCluster;
+use skein_cluster::{NodeId, RemoteCluster};
 use skein_data::MAX_PATTERN_BYTES;
 use skein_terminal::interrupt::Interrupt;
 
@@ -62,6 +62,12 @@ pub(super) fn with_source<T>(
     // Dropping it would wait for name lookups, which have no timeout.
     runtime.shutdown_background();
     result
+}
+
+/// Gives the server at `place` the changes that only its peers have.
+pub(super) fn hand_down(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<()> {
+    let heir = cluster.config.node(place).http.to_string();
+    with_source(cluster, async |source| Ok(source.hand_down(place.shard, &heir).await?))
 }
 
 async fn follow(mut feed: Feed, mut events: Vec<Event>) -> anyhow::Result<()> {

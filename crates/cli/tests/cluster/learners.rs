@@ -20,7 +20,7 @@ use crate::harness::{
 
 impl Cluster {
     /// Reads the folder again, and returns the handle from before.
-    fn reopen(&mut self) -> LocalCluster {
+    pub fn reopen(&mut self) -> LocalCluster {
         let reopened = LocalCluster::open(self.local.dir()).unwrap().with_program(SKEIN);
         std::mem::replace(&mut self.local, reopened)
     }

@@ -66,12 +66,12 @@ impl Source {
         let mut failure = None;
         for id in logs {
             let log = format!("{}/{id}", directory.cluster);
-            let holders = (id == shard).then_some(heir).into_iter().chain(peers.iter().copied());
+            let holders = std::iter::once(heir).chain(peers.iter().copied());
             let mut union = Union::new(self, &log, holders).await?;
             while let Some(Found { holder, is_latest, frames }) = union.next().await? {
                 if holder != heir {
                     self.give(&log, frames, &mut vec![heir]).await?;
-                } else if is_latest {
+                } else if is_latest && id == shard {
                     // It records the rest itself.
                     break;
                 }

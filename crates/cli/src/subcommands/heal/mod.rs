@@ -3,6 +3,7 @@
 //! A healer keeps no state that matters. What it has begun is a [claim](skein_data::Succession) in a shard's log, which any healer can finish,
 //! and the shard's leader checks each claim for itself. So healers may be killed, run twice, or be cut off from any servers.
 
+mod changes;
 mod limits;
 mod notes;
 mod shard;
@@ -16,6 +17,7 @@ use anyhow::{Context, ensure};
 use skein_cluster::{Authority, Config, LocalCluster, Spare, Target};
 use skein_terminal::interrupt::Interrupt;
 
+use self::changes::Heirs;
 use self::limits::Limits;
 use self::notes::Notes;
 use self::shard::Round;
@@ -52,6 +54,7 @@ struct Healer {
     local: Option<LocalCluster>,
     view: View,
     spares: Vec<Spare>,
+    heirs: Heirs,
     notes: Notes,
 }
 
@@ -75,7 +78,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         args.spares.display()
     );
     let local = if let Target::Local(local) = target { Some(local) } else { None };
-    let mut healer = Healer { notes: Notes::new(!args.check), args, local, view: View::new(cluster), spares };
+    let (notes, heirs) = (Notes::new(!args.check), Heirs::default());
+    let mut healer = Healer { args, local, view: View::new(cluster), spares, heirs, notes };
     if healer.args.check {
         let config = healer.view.cluster.config.clone();
         let unused = healer.spares.iter().filter(|spare| !spare.is_used_in(&config)).count();
@@ -107,6 +111,7 @@ impl Healer {
     fn round(&mut self) -> anyhow::Result<()> {
         self.view.cluster.credentials = self.args.target.read_credentials()?;
         let (status, dir) = (self.view.refresh()?, self.args.target.dir.clone());
+        self.heirs.tend(&self.view.cluster, &status, &mut self.notes);
         let planned = self.view.planned(&status, dir.as_deref())?;
         // A pipe can be read only once.
         if self.args.spares.is_file() {

@@ -17,7 +17,7 @@ use self::checks::{
     check_before_resuming, check_not_promoted, check_other_successors, check_peers, check_zone,
     learner_state, running_config, update_folder,
 };
-use super::feed::with_source;
+use super::feed::{hand_down, with_source};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -357,10 +357,8 @@ fn save_changes(cluster: &RemoteCluster, place: NodeId) {
 
 /// The replacement stands even if this fails, and the peers still have those changes.
 fn hand_down_changes(cluster: &RemoteCluster, place: NodeId) {
-    let NodeConfig { id, http, .. } = cluster.config.node(place);
-    if let Err(error) =
-        with_source(cluster, async |source| Ok(source.hand_down(place.shard, &http.to_string()).await?))
-    {
+    let id = &cluster.config.node(place).id;
+    if let Err(error) = hand_down(cluster, place) {
         say_err!(
             "warning: {id} lacks the recent changes for feeds and backups, so run the command again: {error:#}\n"
         );

@@ -10,7 +10,8 @@ use skein_cluster::{ClusterStatus, Fault, LocalCluster, RemoteCluster, Spec};
 use tokio::runtime::{Builder, Runtime};
 
 use super::{Lines, set};
-use crate::harness::{Cluster, TIMEOUT, eventually, skein, succeeds};
+use crate::harness::{Cluster, TIMEOUT, eventually, fails_saying, skein, succeeds};
+use crate::healing::Healer;
 
 #[test]
 fn a_feed_a_backup_and_idle_clients_follow_the_replacement_of_every_server() {
@@ -59,6 +60,36 @@ fn a_cursor_outlasts_the_replacement_of_every_server_from_snapshots() {
     }
     let mut feed = Lines::of(&mut skein(cluster.local.dir(), &format!("feed --from {cursor}")));
     assert_eq!(feed.transaction(), json!([set("seat", "ann")]));
+}
+
+#[test]
+fn a_cursor_outlasts_the_healing_of_every_server() {
+    let mut cluster = Cluster::start(2);
+    let (cursor, keys) = (Lines::start(&cluster).stop(), [0, 1].map(|shard| cluster.key(shard, "seat")));
+    cluster.ask("s0a", &[format!("SET {} ann", keys[1])]);
+    succeeds(&mut skein(cluster.local.dir(), "remove-shard 1"));
+    cluster.reopen();
+    cluster.ask("s0a", &[format!("SET {} bob", keys[0])]);
+    pad(&cluster, "pad", 120);
+    crate::limits::restart_all(&cluster);
+    for id in ["s0a", "s0b", "s0c"] {
+        let place = cluster.local.config().find(id).unwrap().0;
+        cluster.fault(Fault::Kill, id);
+        let healer = Healer::of(&cluster, "heal");
+        cluster.wait_until_replaced(id);
+        healer.wait_for(&format!("{}: has its peers' recent", cluster.local.config().node(place).id));
+    }
+    let mut feed = Lines::resume(&cluster, &cursor);
+    assert_eq!(feed.transaction(), json!([set(&keys[1], "ann")]));
+    assert_eq!(feed.transaction(), json!([set(&keys[0], "bob")]));
+}
+
+#[test]
+fn a_shards_only_replica_is_not_replaced() {
+    let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 1);
+    for words in ["replace s0a", "replace s0a --now --force"] {
+        fails_saying(&mut skein(cluster.local.dir(), words), "only replica");
+    }
 }
 
 /// Writes half a MiB, so many times.

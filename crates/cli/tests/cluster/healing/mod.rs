@@ -12,7 +12,7 @@ use skein_cluster::{ClusterStatus, Fault, Host, LocalCluster, Spec, Start, add_s
 use crate::deployment::Server;
 use crate::harness::{Cluster, SKEIN, commit_on, eventually, fails_saying, ok, skein, succeeds, text};
 
-struct Healer {
+pub struct Healer {
     process: Server,
     log: PathBuf,
 }
@@ -26,7 +26,7 @@ impl Healer {
         Self { process: Server(command.spawn().unwrap()), log }
     }
 
-    fn of(cluster: &Cluster, words: &str) -> Self {
+    pub fn of(cluster: &Cluster, words: &str) -> Self {
         Self::start(skein(cluster.local.dir(), words), cluster.scratch.path(), "localhost")
     }
 
@@ -35,7 +35,7 @@ impl Healer {
     }
 
     #[track_caller]
-    fn wait_for(&self, words: &str) {
+    pub fn wait_for(&self, words: &str) {
         eventually(words, || self.said().contains(words));
     }
 }
@@ -58,7 +58,7 @@ impl Cluster {
             .collect()
     }
 
-    fn wait_until_replaced(&mut self, id: &str) {
+    pub fn wait_until_replaced(&mut self, id: &str) {
         eventually("a successor", || self.successors().iter().any(|new| new[..3] == id[..3] && new != id));
         self.wait_until(is_healed);
     }
