@@ -124,6 +124,7 @@ impl Message {
                 "contention"
             }
             Self::Request(Request::QueryStatus(_) | Request::TooOld(_) | Request::Arriving(_)) => "status",
+            Self::Request(Request::AskMoves(_) | Request::Moves(..)) => "status",
             Self::Request(Request::Release(_) | Request::AskEnded(_) | Request::Ended(_))
             | Self::Notice(Notice::AskRelease(_) | Notice::Released(_)) => "forget",
             Self::Routing(Routing::Missing(_) | Routing::Following(_))
