@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Blob, Key, WaiterId, Want};
+use skein_data::{Blob, Key, MapChanges, WaiterId, Want};
 
 use crate::{Destinations, OriginTag, PreparedPart, Tick, TimeLimit, TxnId};
 
@@ -49,6 +49,10 @@ pub enum Request {
     Poll(Box<crate::Poll>),
     /// The same for new subscribers, with the first and last slot of each range that they hear, in order. It needs level 3.
     Check(Box<(crate::Poll, Vec<[u16; 2]>)>),
+    /// From the other end of a move: your shard has refused this flip, so which moves do you know of? It needs level 3.
+    AskMoves(TxnId),
+    /// The answer to `AskMoves`.
+    Moves(TxnId, Box<MapChanges>),
 }
 
 /// A blocked client waits at a key, or does so no longer.

@@ -2,17 +2,19 @@
 //!
 //! A shard that was forced to start refuses the transactions that it has lost. But it [must know](crate::Settings::required_moves) each move
 //! of which any node has heard, and both ends of that will act on it. A target that abandoned the flip would first delete the rows, and a
-//! source would first serve the slots again. So news of the move comes before the refusal, and overrules it.
+//! source would first serve the slots again. So news of the move overrules the refusal.
+//!
+//! That news comes just before the refusal, but may be lost alone. So from level 3 a leader asks for it before it gives a flip up.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use skein_data::{Control, ControlOp, MapChanges, Timestamp, Verdict};
+use skein_data::{Control, ControlOp, Handover, Level, MapChanges, Timestamp, Verdict};
 use skein_multicast::Phase;
 
 use super::{Env, Open, Scheduler};
 use crate::learner::Learned;
-use crate::{Decision, NodeId, Outcome, Routing, TxnId};
+use crate::{Decision, NodeId, Outcome, Request, Routing, TxnId};
 
 /// A shard takes part in one move at a time, so one that is still open there is among the latest.
 const LATEST_MOVES: usize = 64;
@@ -32,8 +34,26 @@ impl Scheduler {
         }
     }
 
+    /// Whether a refusal is not to be acted on. If the question or its answer is lost, the next status query brings another refusal.
+    pub(super) fn doubts_refusal(&mut self, id: TxnId, env: &mut Env) -> bool {
+        let flip = self.open.get(&id).filter(|open| self.flipped(open).is_some());
+        let Some(open) = flip else { return false };
+        let may_be_decided = open.progress.is_undecided() && !open.may_be_abandoned();
+        let other = open.others().next().filter(|_| may_be_decided && env.cx.settings.level >= Level::THIRD);
+        self.finish_lost_flip(id, env)
+            || other.inspect(|&shard| env.directory.ask(shard, Request::AskMoves(id), env.cx)).is_some()
+    }
+
+    /// The shard that has refused the flip knows of these moves.
+    pub(super) fn on_moves(&mut self, id: TxnId, moves: &MapChanges, env: &mut Env) {
+        env.cx.learn_map(&moves.roster, &moves.moved);
+        if !self.finish_lost_flip(id, env) {
+            self.on_too_old(id, env);
+        }
+    }
+
     /// Takes a transaction that the other shard has refused to be decided, if it is a flip that is known to have been. Returns whether so.
-    pub fn finish_lost_flip(&mut self, id: TxnId, env: &mut Env) -> bool {
+    fn finish_lost_flip(&mut self, id: TxnId, env: &mut Env) -> bool {
         let epoch_of = |open| self.known_epoch(open, env);
         let Some(timestamp) = self.open.get(&id).and_then(epoch_of) else { return false };
         // Of several attempts at one flip, another may be the one that was decided.
@@ -47,12 +67,17 @@ impl Scheduler {
         true
     }
 
-    /// When the slots are known to have gone to the target, if this is an undecided flip of the shard's move that can have had that timestamp.
-    fn known_epoch(&self, open: &Open, env: &Env) -> Option<Timestamp> {
+    /// The slots, if this is a flip of the shard's move.
+    fn flipped(&self, open: &Open) -> Option<Handover> {
         let Control { handover, action: ControlOp::Flip { id, .. } } = open.part.control()? else {
             return None;
         };
-        self.slots.ownership.state().moving.filter(|moving| moving.id == *id)?;
+        self.slots.ownership.state().moving.filter(|moving| moving.id == *id).map(|_| *handover)
+    }
+
+    /// When the slots are known to have gone to the target, if this is an undecided flip of the shard's move that can have had that timestamp.
+    fn known_epoch(&self, open: &Open, env: &Env) -> Option<Timestamp> {
+        let handover = self.flipped(open)?;
         let hint = env.cx.settings.slots.range_of(handover.first);
         let fits = match open.progress.phase() {
             Phase::Final(timestamp) => *timestamp == hint.epoch,

@@ -140,9 +140,12 @@ impl Slots {
 }
 
 /// Whether the shard has an earlier roster than is required, or still owns slots as it did before a required move of them.
+/// The same goes for any move that it has heard of, unless the slots are sealed for their flip.
 fn lacks_moves(ownership: &Ownership, cx: &Context) -> bool {
     let MapChanges { roster, moved } = &cx.settings.required_moves;
+    let serves = |news: &SlotRange| news.owner != cx.me.shard && ownership.served_from(news.first).is_some();
     ownership.state().roster.version() < roster.version()
+        || ownership.news_in(&cx.settings.slots).0.iter().any(serves)
         || moved.iter().any(|required| {
             let known = ownership.map().ranges_in(required.slots());
             known.iter().any(|known| known.owner == cx.me.shard && known.epoch < required.epoch)

@@ -19,7 +19,7 @@
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{GroupMessage, Mark, Origin, Recover, Replicas};
+use crate::{GroupMessage, Mark, NodeId, Origin, Recover, Replicas, Routing};
 
 /// What excuses a process from hearing every quorum during an unsafe recovery.
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +51,16 @@ impl Group {
         self.hard.clock += origin.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 44;
         self.hard.former_origin = self.hard.former_origin.or(self.hard.origin);
         self.join(origin, cx);
+    }
+
+    /// A peer that has missed the operator's command may join on an empty disk, and lead before the log has the
+    /// [required moves](crate::Settings::required_moves). So they come before each answer to its recovery.
+    pub(super) fn pass_on_moves(&self, peer: NodeId, cx: &mut Context) {
+        // Any other process may run on an abandoned folder.
+        let is_current = self.unsafe_recovery.is_some() || self.incarnation.is_some();
+        if is_current && !cx.settings.required_moves.moved.is_empty() {
+            cx.send(peer, Routing::Roster(cx.settings.required_moves.clone().into()));
+        }
     }
 
     fn join(&mut self, origin: Origin, cx: &mut Context) {

@@ -349,6 +349,7 @@ impl Group {
     pub(super) fn on_recover(&mut self, from: NodeId, question: Recover, cx: &mut Context) {
         let Recover { nonce, fence, filler, .. } = question;
         self.observe(fence.unwrap_or_default(), cx);
+        self.pass_on_moves(from, cx);
         if let Some((fence, filler)) = fence.zip(filler) {
             self.hard.note_fill(from.replica, fence.round, filler);
         }
