@@ -2,7 +2,8 @@
 //!
 //! 1. A transaction comes out once every shard that is read has resolved its timestamp. Then all its parts are in, and nothing can precede it.
 //! 2. The shards that own slots are read. A flip adds its target before it comes out, and a shard is dropped once it has no slots and no changes left.
-//! 3. A shard's origin never changes. A new one may have lost transactions that have come out.
+//! 3. A shard's origin never changes. A new one may have lost transactions that have come out. A cursor does not know that of a later
+//!    target, so the target must have the flip, and under the origin that it had then.
 //! 4. Nor does its log. Shards that went back to copies of their folders keep their origins. But their [`Lineage`] lacks a block that the cursor
 //!    names, or has another [`Resolver`] for its transaction. Where there is none to ask, they mostly lack that transaction, or
 //!    have a later timestamp in a block than was seen there.
@@ -295,13 +296,18 @@ impl Merge {
             self.is_rescoped = true;
             return Ok(None);
         }
-        let mut parts = SmallVec::<[_; 1]>::new();
+        let mut parts = SmallVec::<[(_, Change); 1]>::new();
         for (&id, shard) in &mut self.shards {
             if let Some(entry) = shard.pending.first_entry().filter(|entry| *entry.key() == timestamp) {
                 let (change, bytes) = entry.remove();
                 shard.pending_bytes -= bytes;
                 parts.push((id, change));
             }
+        }
+        if let Some(flip) = parts[0].1.flip
+            && !parts.iter().any(|(id, change)| *id == flip.to && !change.restores)
+        {
+            return Err(NewOrigin);
         }
         (self.cursor.timestamp, self.cursor.member) = (timestamp, None);
         self.cursor.seen.clear();

@@ -11,7 +11,7 @@ use std::time::Duration;
 use skein_data::{Key, Op, Part, Record, Space, View, Warm, Write};
 use skein_env::mpsc;
 use skein_env::thread;
-use skein_protocol::{Checkpoint, Delivery, Index, Running, Stretch};
+use skein_protocol::{Checkpoint, Delivery, Index, OriginTag, Running, Stretch};
 use skein_storage::{Error, Skipped, StagedSnapshot, Writer};
 
 use crate::host::{Event, log_if_slow, park_for_good};
@@ -85,8 +85,8 @@ struct Applier<'a> {
     store: &'a Store,
     writer: Writer,
     recorder: Recorder,
-    /// The changes of the present job are to be recorded.
-    records: bool,
+    /// The changes of the present job are to be recorded, under this origin.
+    records: Option<OriginTag>,
     force_apply: &'a ForceApply,
     jobs: &'a mpsc::Receiver<Job>,
     /// Jobs that were taken from `jobs` in the search for a snapshot. They come first.
@@ -102,7 +102,7 @@ pub(super) fn run(
 ) {
     store.node.state().forces_all.store(force_apply.covers_all(), Relaxed);
     let mut applier =
-        Applier { store, writer, recorder, records: false, force_apply, jobs, deferred: VecDeque::new() };
+        Applier { store, writer, recorder, records: None, force_apply, jobs, deferred: VecDeque::new() };
     while let Ok(first) = jobs.recv() {
         applier.run_job(first);
         while let Some(job) = applier.deferred.pop_front().or_else(|| jobs.try_iter().next()) {
@@ -125,7 +125,7 @@ impl Applier<'_> {
     fn run_job(&mut self, job: Job) {
         match job {
             Job::Apply(index, deliveries, stretch) => {
-                self.records = stretch.is_some();
+                self.records = stretch.as_ref().map(|stretch| stretch.origin);
                 self.recorder.begin(stretch.as_deref());
                 let (node, was_dirty) = (&self.store.node, self.writer.dirty_bytes() > DIRTY_BYTES);
                 node.state().transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
@@ -186,7 +186,7 @@ impl Applier<'_> {
     fn replay(&mut self, left: &[Delivery], part: &Part, batch: &Batch) -> Option<Vec<Write>> {
         let (delivery, backlog, mut shown_jobs) = (&left[0], &self.store.node.state().repair.backlog, None);
         if let Some(writes) = self.force_apply.skip(delivery, part) {
-            if self.records {
+            if self.records.is_some() {
                 self.recorder.leave_gap();
             }
             return Some(writes);
@@ -194,11 +194,17 @@ impl Applier<'_> {
         let _running = Running::enter(delivery.id);
         let replayed = loop {
             let replayed = delivery.try_apply(part, batch);
-            if self.records && !batch.gave_up.get() {
+            if let Some(origin) = self.records
+                && !batch.gave_up.get()
+            {
                 match &replayed {
                     Some(Ok(writes)) => {
-                        let change = delivery.change(part, writes, batch).filter(|_| !batch.gave_up.get());
-                        change.iter().for_each(|change| self.recorder.add(change));
+                        let mut change =
+                            delivery.change(part, writes, batch).filter(|_| !batch.gave_up.get());
+                        if let Some(change) = &mut change {
+                            change.restores |= change.flip.is_some() && delivery.proposed.origin != origin;
+                            self.recorder.add(change);
+                        }
                     }
                     // What an operator forces is not what the other replicas have recorded.
                     _ => self.recorder.leave_gap(),

@@ -1,14 +1,16 @@
 //! Saving the changes of a shard that is being removed, or whose servers are replaced.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use hyper::{Method, StatusCode};
+use serde::Deserialize;
 use skein_changes::{Frame, OriginTag};
 use skein_data::ShardId;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::error::FeedError;
 use super::request::{Miss, START_TIMEOUT, call};
@@ -20,6 +22,22 @@ const STRAGGLER: Duration = Duration::from_secs(3);
 /// The queries for the files of a log that a node has recorded, and for those that it has got from its peers.
 const RECORDED: &str = "";
 const GIVEN: &str = "?earlier";
+
+/// A leaving shard takes no part in another's removal, and asks for such news several times a second.
+const NEWS_OF_REMOVAL: Duration = Duration::from_secs(2);
+
+/// The part of a node's `/status` that lists the shards.
+#[derive(Deserialize)]
+struct Status {
+    shards: ShardList,
+}
+
+#[derive(Deserialize)]
+struct ShardList {
+    version: u32,
+    leaving: BTreeSet<ShardId>,
+    removed: BTreeSet<ShardId>,
+}
 
 /// Keeps the reason of a failure that another node may make up for.
 fn bear<T>(result: Result<T, Miss>, reason: &mut String) -> Result<Option<T>, FeedError> {
@@ -33,22 +51,67 @@ fn bear<T>(result: Result<T, Miss>, reason: &mut String) -> Result<Option<T>, Fe
 }
 
 impl Source {
-    /// Copies the change logs of a shard that has given its slots away to the nodes where readers will look once it is removed. This needs
-    /// the role `admin`.
+    /// Copies the change logs of a shard that is leaving to the nodes where readers will look once it is removed. This needs the role `admin`.
+    ///
+    /// Those nodes may be leaving too. Of two shards that leave, the later knows of the earlier. So a log goes to all shards up to the first
+    /// that stays, and one that comes before that also passes on the logs which it is yet to be given.
     pub async fn hand_over(&self, shard: ShardId) -> Result<(), FeedError> {
-        let before = self.nodes.directory();
-        let mut after = (*before).clone();
-        after.nodes.remove(&shard);
-        let holders = self.answering(before.holders(shard)).await?;
-        let mut heirs = self.answering(after.holders(shard)).await?;
-        for log in (0..before.shards).filter(|&log| before.holders(log) == before.holders(shard)) {
-            let log = format!("{}/{log}", before.cluster);
-            let mut union = Union::new(self, &log, holders.iter().copied()).await?;
-            while let Some(found) = union.next().await? {
-                self.give(&log, found.frames, &mut heirs).await?;
+        let directory = self.nodes.directory();
+        let own = self.answering(directory.holders(shard)).await?;
+        let ShardList { mut leaving, removed, .. } = self.latest_list(&own).await?;
+        leaving.insert(shard);
+        let present = || directory.nodes.iter().filter(|(id, _)| !removed.contains(id));
+        let Some((&first, nodes)) = present().find(|(id, _)| !leaving.contains(id)) else {
+            return Err(FeedError::Unreachable("no other shard stays".to_owned()));
+        };
+        let (staying, mut passing) = (self.answering(nodes).await?, Vec::new());
+        for (_, nodes) in present().filter(|(id, _)| **id < first && **id != shard) {
+            passing.extend(self.answering(nodes).await.unwrap_or_default());
+        }
+        let keepers = [&own[..], &passing].concat();
+        self.copy_log(shard, &own, &staying, &passing).await?;
+        for &log in removed.iter().filter(|_| shard < first) {
+            self.copy_log(log, &keepers, &staying, &[]).await?;
+        }
+        for &log in leaving.iter().filter(|&&log| shard < first && log != shard) {
+            let holders = self.answering(directory.holders(log)).await.unwrap_or_default();
+            // It is down, which stops no other removal, or has just been removed.
+            if holders.is_empty() || self.copy_log(log, &holders, &staying, &[]).await.is_err() {
+                sleep(NEWS_OF_REMOVAL).await;
+                if self.latest_list(&own).await?.removed.contains(&log) {
+                    self.copy_log(log, &keepers, &staying, &[]).await?;
+                }
             }
         }
         Ok(())
+    }
+
+    /// One of the `staying` nodes must take it all. Those of leaving shards need not.
+    async fn copy_log(
+        &self,
+        id: ShardId,
+        holders: &[&str],
+        staying: &[&str],
+        passing: &[&str],
+    ) -> Result<(), FeedError> {
+        let log = format!("{}/{id}", self.nodes.directory().cluster);
+        let (mut staying, mut passing) = (staying.to_vec(), passing.to_vec());
+        let mut union = Union::new(self, &log, holders.iter().copied()).await?;
+        while let Some(Found { frames, .. }) = union.next().await? {
+            self.give(&log, frames.clone(), &mut staying).await?;
+            self.give(&log, frames, &mut passing).await.ok();
+        }
+        Ok(())
+    }
+
+    async fn latest_list(&self, nodes: &[&str]) -> Result<ShardList, FeedError> {
+        let (mut lists, mut reason) = (Vec::new(), "no node lists the shards".to_owned());
+        for node in nodes {
+            let answer = bear(self.ask(node, Method::GET, "/status?brief", Bytes::new()).await, &mut reason)?;
+            lists.extend(answer.and_then(|(_, body)| serde_json::from_slice::<Status>(&body).ok()));
+        }
+        let lists = lists.into_iter().map(|status| status.shards);
+        lists.max_by_key(|list| list.version).ok_or(FeedError::Unreachable(reason))
     }
 
     /// Gives the server at this HTTP address the changes that only its peers have, such as those from before the snapshot that it was filled
@@ -56,11 +119,6 @@ impl Source {
     pub async fn hand_down(&self, shard: ShardId, heir: &str) -> Result<(), FeedError> {
         let directory = self.nodes.directory();
         let logs = (0..directory.shards).filter(|&log| directory.holders(log) == directory.holders(shard));
-        self.copy_from_peers(Vec::from_iter(logs), shard, heir).await
-    }
-
-    async fn copy_from_peers(&self, logs: Vec<ShardId>, shard: ShardId, heir: &str) -> Result<(), FeedError> {
-        let directory = self.nodes.directory();
         let mut peers = self.answering(directory.holders(shard)).await?;
         peers.retain(|&peer| peer != heir);
         let mut failure = None;
@@ -87,8 +145,7 @@ impl Source {
         let directory = self.nodes.directory();
         let up = self.answering(directory.holders(shard)).await?;
         match up.iter().find(|&&peer| peer != leaving).filter(|_| up.contains(&leaving)) {
-            // It has been given the logs of removed shards already.
-            Some(peer) => self.copy_from_peers(vec![shard], shard, peer).await,
+            Some(peer) => self.hand_down(shard, peer).await,
             None => Ok(()),
         }
     }

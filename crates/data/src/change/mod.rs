@@ -34,7 +34,8 @@ pub struct Change {
     pub flushes: bool,
     /// It has given these slots to another shard, whose epoch for them is the timestamp. Both shards record that.
     pub flip: Option<Handover>,
-    /// It has ended a restore, whose rows are in no change. No reader can go on from before it.
+    /// It has ended a restore, whose rows are in no change, or is a flip from before a forced recovery of its shard. No reader can go on
+    /// from before it.
     pub restores: bool,
     /// What it has done to keys, in order.
     pub edits: Vec<Edit>,

@@ -3,6 +3,7 @@
 mod pending;
 mod replaced;
 mod replay;
+mod resized;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
