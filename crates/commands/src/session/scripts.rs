@@ -10,7 +10,7 @@ use super::pace::Pace;
 use super::{Request, RequestId};
 use crate::NodeInfo;
 use crate::error::Error;
-use crate::limits::AMPLE_BUDGET_BYTES;
+use crate::limits::{AMPLE_BUDGET_BYTES, MAX_SCRIPT_STEPS};
 use crate::script::{Execution, Legacy, Next, ScriptHost};
 
 const LARGE_RESULT_BYTES: usize = 32 << 10;
@@ -28,6 +28,7 @@ pub struct SlowScript {
     follows_long_run: bool,
     /// [`SlowScript::run_briefly`] was enough.
     was_brief: bool,
+    ran_away: bool,
     /// What its last run took.
     cpu_us: u64,
 }
@@ -55,10 +56,21 @@ impl SlowScript {
         self.follows_long_run
     }
 
+    /// Whether its connection's last long run has used up its steps. After [`SlowScript::run`], that is its own.
+    pub fn ran_away(&self) -> bool {
+        self.ran_away
+    }
+
+    /// The same for all requests with the same scripts.
+    pub fn digest(&self) -> [u8; 20] {
+        skein_lua::sha1(&Vec::from_iter(self.execution.program().scripts().flat_map(|eval| eval.sha1)))
+    }
+
     /// Runs it, for up to about a second.
     pub fn run(&mut self, host: &dyn ScriptHost) {
-        let began_us = host.cpu_us();
-        self.result.next = self.execution.run_slow(host);
+        let (began_us, mut steps) = (host.cpu_us(), 0);
+        self.result.next = self.execution.run_slow(host, &mut steps);
+        self.ran_away = steps >= MAX_SCRIPT_STEPS;
         self.cpu_us = host.cpu_us().saturating_sub(began_us);
     }
 
@@ -84,6 +96,8 @@ pub(super) struct Scripts {
     slow: Option<RequestId>,
     /// The last slow run was refused, or was not a brief one.
     has_run_long: bool,
+    /// See [`SlowScript::ran_away`].
+    ran_away: bool,
     waiting_slow: VecDeque<(RequestId, Execution)>,
     /// Of each script that has not been answered.
     paces: Map<RequestId, Pace>,
@@ -150,6 +164,7 @@ impl Scripts {
                     result: RunResult { next: Next::RunSlow, permit: None },
                     follows_long_run: std::mem::replace(&mut self.has_run_long, true),
                     was_brief: false,
+                    ran_away: self.ran_away,
                     cpu_us: 0,
                 });
                 return Some((id, Need::Request(Request::RunSlow(slow))));
@@ -204,9 +219,9 @@ impl Scripts {
     }
 
     pub fn on_slow_run(&mut self, id: RequestId, script: SlowScript) {
-        let SlowScript { execution, result, was_brief, cpu_us, .. } = script;
+        let SlowScript { execution, result, was_brief, ran_away, cpu_us, .. } = script;
         self.pace(id).on_slow_run(cpu_us);
-        self.has_run_long = !was_brief;
+        (self.has_run_long, self.ran_away) = (!was_brief, ran_away);
         assert_eq!(self.slow.take(), Some(id), "each slow run comes back once");
         self.fetched_bytes += execution.fetched_bytes();
         self.ready.push_front((id, execution, Some(result)));
