@@ -9,7 +9,9 @@ mod overdue;
 mod pace;
 mod pages;
 mod pipeline;
+mod probation;
 mod reading;
+mod renewal;
 mod reporting;
 mod scripts;
 mod sharing;
@@ -49,7 +51,7 @@ const HELD_OUTPUT_BYTES: usize = 1 << 10;
 /// A map of requests with a larger capacity than this is shrunk once it is mostly empty.
 const KEPT_ASYNC_UNITS: usize = 256;
 
-/// Names a request within its session. A script uses one for all its runs, and `KEYS` for all its pages. No other is used twice.
+/// Names a request within its session. A script uses one for all its runs, `KEYS` for all its pages, and watches for all their renewals. No other is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
@@ -295,7 +297,7 @@ impl Session {
         node: &impl NodeInfo,
         budget_bytes: &mut isize,
     ) -> Option<(RequestId, Request)> {
-        if let Some(request) = self.pages.poll() {
+        if let Some(request) = self.pages.poll().or_else(|| self.poll_renewal(node)) {
             return Some(request);
         }
         loop {
@@ -381,15 +383,11 @@ impl Session {
         }
     }
 
-    /// The monotonic time after which no shard may evaluate this [`Request::Run`], because its guards could miss a write.
-    pub fn guards_lapse_us(&self, id: RequestId) -> Option<u64> {
-        self.pipeline.guards_lapse_us().filter(|_| self.pipeline_request == Some(id))
-    }
-
     /// The oldest [stamp](Self::set_stamp) of the commands in this [`Request::Run`]. A command has that of its last byte, and
     /// keeps it however often it is merged or run again.
     pub fn stamp_us(&self, id: RequestId) -> u64 {
         let unit = self.async_units.get(&id).map(|unit| unit.stamp_us);
+        let unit = unit.or((id == RequestId::RENEWAL).then_some(0));
         unit.or_else(|| self.pipeline.stamp_us()).expect("the request has yet to be completed")
     }
 
@@ -425,6 +423,9 @@ impl Session {
     }
 
     fn reply(&mut self, id: RequestId, answer: &Result<Answer, Error>) {
+        if id == RequestId::RENEWAL {
+            return self.end_renewal(answer);
+        }
         if is_page(answer) || self.pages.total_bytes > 0 {
             let format = match self.async_units.get_mut(&id) {
                 Some(AsyncUnit { awaited: Awaited::Answer(format), .. }) => Some(format),
