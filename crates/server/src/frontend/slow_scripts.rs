@@ -4,6 +4,9 @@
 //!
 //! A run cannot be suspended. So each is first a **brief** one, of about 20 ms at most, and only a script that needs more
 //! starts again as a **long** run. Long runs never take all the threads, so runaway scripts do not keep others out.
+//!
+//! Nor do they keep other long runs out. A run is a **suspect** if the last long run of its connection, or of its script, has used up
+//! its steps. Suspects go last, and leave one thread for long runs to the others.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -27,7 +30,10 @@ const SPARE_THREADS: usize = 2;
 /// Runs are refused while this many large results per long run have not been taken by their connections.
 const PERMITS_PER_LONG_RUN: usize = 8;
 
-/// A run is refused once it has waited this long for a thread.
+/// The most runaway scripts that are remembered.
+const MAX_RUNAWAYS: usize = 256;
+
+/// A run is refused once it has waited this long for a thread, unless it is a long one that is next in line for one, and no suspect.
 const MAX_BRIEF_WAIT_US: u64 = 700_000;
 const MAX_LONG_WAIT_US: u64 = 100_000;
 
@@ -44,6 +50,7 @@ pub(super) struct SlowScripts(Arc<Mutex<Pool>>);
 
 struct Pool {
     queues: Queues<(Box<SlowScript>, Host, Done)>,
+    runaways: Runaways,
     /// Each large result holds a clone until its connection has taken it.
     permits: Arc<()>,
     /// The threads that wait here do not count as running.
@@ -53,11 +60,14 @@ struct Pool {
 /// The waiting runs, each with its time of arrival.
 struct Queues<T> {
     long: VecDeque<(u64, T)>,
+    suspects: VecDeque<(u64, T)>,
     brief: VecDeque<(u64, T)>,
     /// Brief runs of connections whose last run was long. They come last, so that many runaways delay nobody else.
     after_long: VecDeque<(u64, T)>,
     threads: usize,
     long_runs: usize,
+    /// How many of those are of suspects.
+    suspect_runs: usize,
     most_long_runs: usize,
 }
 
@@ -66,13 +76,14 @@ struct Queues<T> {
 enum Turn {
     Brief,
     Long,
+    Suspect,
     Refuse,
 }
 
 impl<T> Queues<T> {
     fn new(most_long_runs: usize) -> Self {
-        let (long, brief, after_long) = Default::default();
-        Self { long, brief, after_long, threads: 0, long_runs: 0, most_long_runs }
+        let (long, suspects, brief, after_long) = Default::default();
+        Self { long, suspects, brief, after_long, threads: 0, long_runs: 0, suspect_runs: 0, most_long_runs }
     }
 
     fn most_threads(&self) -> usize {
@@ -87,16 +98,48 @@ impl<T> Queues<T> {
             queue.pop_front_if(|(arrived_us, _)| is_full && now_us > *arrived_us + wait_us)
         };
         let is_long_allowed = self.long_runs < self.most_long_runs;
+        let is_suspect_allowed = is_long_allowed && self.suspect_runs + 1 < self.most_long_runs;
+        let are_suspects_too_many = self.suspects.len() > usize::from(is_suspect_allowed);
+        // The runs in progress may be runaways that nobody knows yet. So one for each thread waits until they end.
+        let surplus = self.long.get(self.most_long_runs).filter(|_| is_long_saturated);
+        let has_overdue_surplus =
+            surplus.is_some_and(|(arrived_us, _)| now_us > arrived_us + MAX_LONG_WAIT_US);
         let refused = overdue(&mut self.brief, is_saturated, MAX_BRIEF_WAIT_US)
             .or_else(|| overdue(&mut self.after_long, is_saturated, MAX_BRIEF_WAIT_US))
-            .or_else(|| overdue(&mut self.long, is_long_saturated, MAX_LONG_WAIT_US));
+            .or_else(|| overdue(&mut self.suspects, are_suspects_too_many, MAX_LONG_WAIT_US))
+            .or_else(|| has_overdue_surplus.then(|| self.long.remove(self.most_long_runs))?);
         if let Some((_, run)) = refused {
             Some((Turn::Refuse, run))
         } else if let Some((_, run)) = self.long.pop_front_if(|_| is_long_allowed) {
             self.long_runs += 1;
             Some((Turn::Long, run))
+        } else if let Some((_, run)) = self.suspects.pop_front_if(|_| is_suspect_allowed) {
+            (self.long_runs, self.suspect_runs) = (self.long_runs + 1, self.suspect_runs + 1);
+            Some((Turn::Suspect, run))
         } else {
             self.brief.pop_front().or_else(|| self.after_long.pop_front()).map(|(_, run)| (Turn::Brief, run))
+        }
+    }
+}
+
+impl Pool {
+    fn queue_long_run(&mut self, run: (Box<SlowScript>, Host, Done)) {
+        let is_suspect = run.0.ran_away() || self.runaways.0.contains(&run.0.digest());
+        let queue = if is_suspect { &mut self.queues.suspects } else { &mut self.queues.long };
+        queue.push_back((monotonic_us(), run));
+    }
+}
+
+/// The digests of the scripts whose last long run has used up its steps, the latest first.
+#[derive(Default)]
+struct Runaways(VecDeque<[u8; 20]>);
+
+impl Runaways {
+    fn note(&mut self, digest: [u8; 20], ran_away: bool) {
+        self.0.retain(|other| *other != digest);
+        if ran_away {
+            self.0.push_front(digest);
+            self.0.truncate(MAX_RUNAWAYS);
         }
     }
 }
@@ -105,8 +148,8 @@ impl SlowScripts {
     pub fn new(memory_bytes: u64) -> Self {
         let most_long_runs =
             ((memory_bytes / MEMORY_BYTES_PER_LONG_RUN) as usize).clamp(*LONG_RUNS.start(), *LONG_RUNS.end());
-        let pool =
-            Pool { queues: Queues::new(most_long_runs), permits: Arc::default(), idle: Arc::default() };
+        let (runaways, permits, idle) = Default::default();
+        let pool = Pool { queues: Queues::new(most_long_runs), runaways, permits, idle };
         Self(Arc::new(Mutex::new(pool)))
     }
 
@@ -142,13 +185,16 @@ fn work(shared: &Mutex<Pool>) {
         let has_room = Arc::strong_count(&permits) <= PERMITS_PER_LONG_RUN * pool.queues.most_long_runs;
         drop(pool);
         let is_refused = turn == Turn::Refuse || !has_room;
-        if turn == Turn::Long {
+        if matches!(turn, Turn::Long | Turn::Suspect) {
             if !is_refused {
                 script.run(&*host);
+                shared.lock().runaways.note(script.digest(), script.ran_away());
             }
-            shared.lock().queues.long_runs -= 1;
+            let queues = &mut shared.lock().queues;
+            queues.long_runs -= 1;
+            queues.suspect_runs -= usize::from(turn == Turn::Suspect);
         } else if !is_refused && !script.run_briefly(&*host) {
-            shared.lock().queues.long.push_back((monotonic_us(), (script, host, done)));
+            shared.lock().queue_long_run((script, host, done));
             continue;
         }
         script.take_permit(&permits);
@@ -182,9 +228,35 @@ mod tests {
         assert_eq!(turns, [long, long, brief("ordinary"), brief("next runaway")]);
     }
 
-    /// An open bug: `journal/bugs/runaways-get-long-scripts-refused.md`.
     #[test]
-    #[should_panic(expected = "Refuse")]
+    fn suspects_leave_a_thread_for_long_runs_and_go_last() {
+        let mut queues = Queues::new(3);
+        queues.suspects.extend([(0, "runaway"); 30]);
+        assert_eq!(std::iter::from_fn(|| queues.next(1)).count(), 2);
+        queues.long.extend([(1, "honest"); 2]);
+        assert_eq!([queues.next(2), queues.next(2)], [Some((Turn::Long, "honest")), None]);
+        (queues.long_runs, queues.suspect_runs) = (2, 1);
+        assert_eq!(queues.next(3), Some((Turn::Long, "honest")));
+    }
+
+    #[test]
+    fn one_long_run_may_wait_for_each_thread() {
+        let mut queues = Queues { threads: 4, long_runs: 2, ..Queues::new(2) };
+        queues.long.extend([(0, "first"), (0, "second"), (0, "third")]);
+        assert_eq!(queues.next(MAX_LONG_WAIT_US), None);
+        assert_eq!(queues.next(MAX_LONG_WAIT_US + 1), Some((Turn::Refuse, "third")));
+        assert_eq!(queues.next(10_000_000), None);
+    }
+
+    #[test]
+    fn a_script_is_a_runaway_until_a_long_run_of_it_ends_well() {
+        let mut runaways = Runaways::default();
+        [1, 2, 1].into_iter().for_each(|script| runaways.note([script; 20], true));
+        runaways.note([2; 20], false);
+        assert_eq!(runaways.0, [[1; 20]]);
+    }
+
+    #[test]
     fn a_long_run_outlasts_the_runaways_before_it() {
         let mut queues = Queues { threads: 2, long_runs: 1, ..Queues::new(2) };
         queues.long.push_back((0, "honest"));
@@ -194,7 +266,7 @@ mod tests {
     #[test]
     fn a_brief_run_may_wait_longer_than_a_long_one() {
         let mut queues = Queues { threads: 4, long_runs: 2, ..Queues::new(2) };
-        queues.long.push_back((0, "long"));
+        queues.suspects.push_back((0, "long"));
         queues.brief.push_back((0, "brief"));
         queues.after_long.push_back((0, "late"));
         assert_eq!(queues.next(MAX_LONG_WAIT_US + 1), Some((Turn::Refuse, "long")));

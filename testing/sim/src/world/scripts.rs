@@ -59,7 +59,7 @@ impl World {
         let program = &self.checkers.history.calls[request as usize].transaction;
         let mut execution = execution.unwrap_or_else(|| Execution::new(program.clone(), &host));
         let next = match execution.run(&host, &mut 0) {
-            Next::RunSlow => execution.run_slow(&host),
+            Next::RunSlow => execution.run_slow(&host, &mut 0),
             next => next,
         };
         match next {
