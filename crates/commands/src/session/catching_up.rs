@@ -79,7 +79,7 @@ impl Pipeline {
         } else if !self.queue[0].is_last
             && self.is_behind(node)
             && let Some((stock, read)) =
-                Stock::ask(self.queue.iter().take(MAX_MERGED_COMMANDS).filter_map(Entry::plan))
+                Stock::ask(self.sociable(node).take(MAX_MERGED_COMMANDS).filter_map(Entry::plan))
         {
             (self.stock, self.running) = (Some(stock), 1);
             return Some(Request::Run(read.into()));

@@ -75,7 +75,7 @@ impl Started {
 }
 
 /// The shards that a plan needs, in order. One that names no keys may need any.
-fn shards_of(plan: &Plan, slots: &SlotMap) -> Vec<ShardId> {
+pub(super) fn shards_of(plan: &Plan, slots: &SlotMap) -> Vec<ShardId> {
     let mut names: Vec<_> = plan.transaction.token.iter().map(|token| &token.key.name).collect();
     for step in plan.steps() {
         match &step.op {

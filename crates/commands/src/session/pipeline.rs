@@ -13,8 +13,9 @@ use super::Request;
 use super::blocked::{Blocked, Unanswered};
 use super::combine::{Combination, Combined};
 use super::overdue::{Delay, Started};
+use super::probation::Probation;
 use super::stock::{Stock, popped};
-use super::watches::{Watches, invites_resend};
+use super::watches::{Renewal, Watches, invites_resend};
 use super::window::Window;
 use crate::NodeInfo;
 use crate::error::Error;
@@ -39,6 +40,8 @@ pub(super) struct Entry {
     pub size_bytes: usize,
     /// Nothing after this entry may share its transaction, because that has been tried and has failed.
     pub is_last: bool,
+    /// It has shared a transaction that was refused. See [`Probation`].
+    pub was_refused: bool,
     pub delay: Delay,
     pub stamp_us: u64,
 }
@@ -69,9 +72,11 @@ pub(super) struct Pipeline {
     /// How many entries at the front the node is working on.
     pub running: usize,
     window: Window,
+    probation: Probation,
     pub size_bytes: usize,
     /// Those for the next block.
-    watches: Watches,
+    pub watches: Watches,
+    pub renewal: Renewal,
     /// Those that have become guards of the block at the front.
     guarding: Watches,
     /// When the last request with a `WATCH` was sent.
@@ -172,6 +177,7 @@ impl Pipeline {
             protocol,
             size_bytes,
             is_last: false,
+            was_refused: false,
             delay: Delay::default(),
             stamp_us,
         });
@@ -190,6 +196,7 @@ impl Pipeline {
         let entry = self.queue.pop_front().expect("there is an entry to answer");
         self.size_bytes -= entry.size_bytes;
         (self.guarding, self.stock) = (Watches::default(), None);
+        self.probation.on_ended(false);
         if self.queue.is_empty() {
             self.queue.shrink_to(KEPT_ENTRIES);
         }
@@ -242,6 +249,9 @@ impl Pipeline {
                             format.write_commit(&[], &mut out);
                         }
                         None => {
+                            if entry.was_refused {
+                                self.probation.on_started(plan, node);
+                            }
                             let may_block = plan.waiting.is_some();
                             let request =
                                 if may_block { self.start_blocking(node) } else { Some(self.start(node)) };
@@ -310,12 +320,19 @@ impl Pipeline {
         }
     }
 
+    /// The entries before the first that a refusal makes run alone.
+    pub fn sociable<'a>(&'a self, node: &'a dyn NodeInfo) -> impl Iterator<Item = &'a Entry> {
+        let is_cleared =
+            move |entry: &Entry| entry.plan().is_none_or(|plan| self.probation.clears(plan, node));
+        self.queue.iter().take_while(move |entry| !entry.was_refused || is_cleared(entry))
+    }
+
     /// Combines the units at the front, if there are several. Their plans stay, in case they must be sent again. Blocking
     /// commands may be among the first `stocked` entries.
     pub fn combine(&mut self, stocked: usize, node: &dyn NodeInfo) -> Option<Combined> {
         self.window.widen_if_due(node);
         let mut combination = Combination::new(self.window.units(), !self.watches.is_empty(), node);
-        for (at, entry) in self.queue.iter().enumerate() {
+        for (at, entry) in self.sociable(node).enumerate() {
             let may_block = at >= stocked && entry.may_block();
             // No blocked reader could get an entry that its own transaction trims.
             let hides_entries = entry.plan().is_some_and(|plan| combination.could_lose_entries_to(plan))
@@ -333,8 +350,9 @@ impl Pipeline {
                 break;
             }
         }
-        self.window.on_sent(combination.units());
-        combination.finish()
+        let (units, combined) = (combination.units(), combination.finish());
+        self.window.on_sent(units);
+        combined
     }
 
     pub fn complete(&mut self, answer: &Result<Answer, Error>, output: &mut Buffer) {
@@ -349,7 +367,7 @@ impl Pipeline {
         }
         if let Some(stock) = &mut self.stock {
             if !stock.on_answer(answer) {
-                self.retry_singly(MAX_MERGED_COMMANDS);
+                self.retry_singly(MAX_MERGED_COMMANDS, answer.is_err());
             }
             return;
         }
@@ -388,15 +406,17 @@ impl Pipeline {
             }
             // So has a blocking read, and the answer does not say which.
             Ok(Answer::Stale(_)) if self.queue[0].may_block() => self.queue[(entries - 1) / 2].is_last = true,
-            // A refusal does not say which shard caused it, and the units of the other shards must not share it.
-            _ => self.retry_singly(entries),
+            _ => self.retry_singly(entries, answer.is_err()),
         }
     }
 
-    fn retry_singly(&mut self, entries: usize) {
+    fn retry_singly(&mut self, entries: usize, is_refused: bool) {
         self.window.on_failed();
-        let retried = self.queue.iter_mut().take(entries.min(MAX_MERGED_COMMANDS));
-        retried.for_each(|entry| entry.is_last = true);
+        self.probation = Probation::default();
+        for entry in self.queue.iter_mut().take(entries.min(MAX_MERGED_COMMANDS)) {
+            entry.is_last |= entry.was_refused || !is_refused;
+            entry.was_refused |= is_refused;
+        }
     }
 
     /// Only the blocked command gets the new stamp. It alone was meant to wait.
@@ -447,6 +467,7 @@ impl Pipeline {
     }
 
     fn answer_first(&mut self, answer: &Result<Answer, Error>, output: &mut Buffer) {
+        self.probation.on_ended(answer.is_ok());
         if !self.guarding.is_empty() && invites_resend(answer) {
             self.watches = std::mem::take(&mut self.guarding);
         }

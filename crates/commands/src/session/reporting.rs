@@ -37,6 +37,9 @@ impl Session {
 
     /// The name of a request's first command.
     pub fn command_of(&self, id: RequestId) -> &'static str {
+        if id == RequestId::RENEWAL {
+            return "watch";
+        }
         self.async_units.get(&id).map_or_else(|| self.pipeline.first_command(), |unit| unit.command)
     }
 

@@ -7,6 +7,7 @@ mod fetching;
 mod guesses;
 mod levels;
 mod listings;
+mod long_watches;
 mod loops;
 mod memory;
 mod merged;

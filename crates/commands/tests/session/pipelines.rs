@@ -2,8 +2,8 @@
 
 use proptest::prelude::*;
 use proptest::sample::select;
-use skein_commands::Session;
 use skein_commands::limits::MAX_WIDE_PIPELINES;
+use skein_commands::{Request, Session};
 
 use crate::memory::{Memory, assert_arrival_does_not_matter};
 
@@ -178,4 +178,46 @@ fn a_blocked_reader_gets_an_entry_that_is_trimmed_at_once() {
     memory.serve(&mut writer);
     reader.complete(id, kept);
     assert!(reader.output().ends_with(b"v\r\n"), "the reader has missed it");
+}
+
+#[test]
+fn the_units_of_healthy_shards_share_transactions_again_after_a_refusal() {
+    let mut memory = Memory { down: [2].into(), ..Memory::default() };
+    let healthy = "INCR b\nINCR c\n".repeat(50);
+    // All, then `b` and `c` alone, the rest of their half, `a`, and the other half.
+    assert_eq!(work_of(&mut memory, &format!("{healthy}INCR a\n{healthy}")), (6, 402));
+}
+
+/// The shard is healthy, and only one of its keys is refused.
+#[test]
+fn no_unit_shares_more_than_two_refused_transactions() {
+    let (mut memory, mut session, mut shared_refusals) = (Memory::default(), Session::new(1), 0);
+    session.receive("INCR {a}free\nINCR {a}locked\n".repeat(50).as_bytes());
+    while let Some((id, Request::Run(attempt))) = session.poll_request(&memory) {
+        let steps = &attempt.transaction.steps;
+        let is_refused = steps.iter().any(|step| step.key.name.ends_with(b"locked"));
+        shared_refusals += u32::from(is_refused && steps.len() > 1);
+        session.complete(id, if is_refused { Err("it is locked") } else { memory.run(attempt.transaction) });
+    }
+    let served = String::from_utf8_lossy(session.output()).lines().filter(|it| it.starts_with(':')).count();
+    assert_eq!((shared_refusals, served), (2, 50));
+}
+
+#[test]
+fn a_connection_remembers_whether_its_last_long_run_ran_away() {
+    let (mut memory, mut session, mut seen) = (Memory::default(), Session::new(1), Vec::new());
+    for source in ["while true do end", "for i = 1, 1e7 do end", "for i = 1, 1e7 do end error('no')"] {
+        session.receive(&encode(&["EVAL", source, "0"]));
+        while let Some((id, request)) = session.poll_request(&memory) {
+            if let Request::RunSlow(mut script) = request {
+                let before = script.ran_away();
+                script.run(&memory);
+                seen.push((before, script.ran_away()));
+                session.slow_script_ran(id, *script);
+            } else {
+                memory.answer(&mut session, id, request);
+            }
+        }
+    }
+    assert_eq!(seen, [(false, true), (true, false), (false, false)]);
 }

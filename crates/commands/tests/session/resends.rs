@@ -6,7 +6,7 @@ use skein_data::{Answer, KEPT_PERIODS, Rejection, StepError};
 use crate::memory::Memory;
 
 /// The last line of the replies to `input`.
-fn ask(memory: &mut Memory, session: &mut Session, input: &[u8]) -> String {
+pub fn ask(memory: &mut Memory, session: &mut Session, input: &[u8]) -> String {
     session.receive(input);
     memory.serve(session);
     let output = String::from_utf8_lossy(session.output()).into_owned();
@@ -76,16 +76,6 @@ fn a_missing_key_can_be_watched_for_five_minutes_and_one_that_exists_for_longer(
         memory.window.now_ms += for_ms;
         assert_eq!(ask(&mut memory, &mut session, b"MULTI\r\nSET a 1\r\nEXEC\r\n"), "+OK");
     }
-}
-
-/// An open bug: `journal/bugs/old-watch-of-a-missing-key-fails.md`.
-#[test]
-#[should_panic(expected = "EXECABORT")]
-fn a_missing_key_can_be_watched_for_an_hour() {
-    let (mut memory, mut session) = (Memory::default(), Session::new(1));
-    ask(&mut memory, &mut session, b"WATCH a\r\n");
-    memory.window.now_ms += 3_600_000;
-    assert_eq!(ask(&mut memory, &mut session, b"MULTI\r\nSET a 1\r\nEXEC\r\n"), "+OK");
 }
 
 /// An abort would tell the client that its first attempt has failed too.

@@ -51,7 +51,9 @@ impl<H: Host> Clients<H> {
         }
         let Pending { client, request_id, arrived_us, is_tokenless_write, walk, time_lapse_us, .. } = pending;
         let wait_us = now_us.saturating_sub(arrived_us);
-        if let Completion::Reply(reply) = &completion {
+        if let Completion::Reply(reply) = &completion
+            && request_id != RequestId::RENEWAL
+        {
             self.count(reply, client, wait_us, now_us);
             if let Some(client) = self.find(client).filter(|_| is_tokenless_write) {
                 let is_fruitless = |answer| client.session.is_fruitless(request_id, answer);

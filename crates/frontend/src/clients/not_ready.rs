@@ -5,6 +5,8 @@
 //! is a network fault, so it resolves what was in flight with its tokens. One that has [writes without a token](crate::tokenless)
 //! cannot, and gets their answers first.
 
+use skein_commands::RequestId;
+
 use super::Clients;
 use crate::host::Host;
 
@@ -21,6 +23,7 @@ impl<H: Host> Clients<H> {
     /// Called several times a second while the node is not ready.
     pub fn on_not_ready(&mut self, now_us: u64) {
         let overdue = self.tickets.iter().filter(|(_, pending)| now_us > pending.arrived_us + MAX_WAIT_US);
+        let overdue = overdue.filter(|(_, pending)| pending.request_id != RequestId::RENEWAL);
         for id in overdue.map(|(_, pending)| pending.client).collect::<Vec<_>>() {
             if self.find(id).is_some_and(|client| !client.tokenless.could_be_repeated()) {
                 self.clients.remove(id.0);

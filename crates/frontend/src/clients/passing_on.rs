@@ -107,6 +107,12 @@ impl<H: Host> Clients<H> {
         let stuck = self.tickets.iter_mut().filter(|(_, pending)| now_us > pending.arrived_us + PERMIT_US);
         stuck.for_each(|(_, pending)| pending.permit = None);
     }
+
+    pub(super) fn renew_watches(&mut self, now_us: u64) {
+        let all = self.clients.iter_mut();
+        let due = all.filter_map(|(key, client)| client.session.renew_watches(now_us).then_some(key));
+        Vec::from_iter(due).into_iter().for_each(|key| self.poll_soon(key));
+    }
 }
 
 fn needs_any(request: &Prepared, shards: &[ShardId]) -> bool {

@@ -69,6 +69,7 @@ impl Socket for Sink {
 #[derive(Default)]
 struct Node {
     scripts: ScriptCache,
+    passed_us: u64,
 }
 
 impl ScriptHost for Node {
@@ -82,7 +83,7 @@ impl ScriptHost for Node {
     }
 
     fn monotonic_us(&self) -> u64 {
-        1
+        1 + self.passed_us
     }
 }
 
@@ -390,6 +391,32 @@ fn every_request_of_a_block_tells_the_replica_when_its_watch_on_a_missing_key_la
         let request = frontend.prepare(ticket, attempt, 3).unwrap();
         assert_eq!(request.guards_lapse_us(), Some(1 + 308 * SECOND_US), "{command}");
     }
+}
+
+#[test]
+fn an_idle_connections_watch_on_a_missing_key_is_renewed() {
+    let mut frontend = clients();
+    connect(&mut frontend, "WATCH key\r\n");
+    let [watch] = take_up(&mut frontend, 1)[..] else { panic!("no WATCH") };
+    let missing = Output::Version(skein_data::Watched::NEVER_WRITTEN);
+    frontend.reply(watch, Ok(Answer::Committed(vec![(0, missing)])), 2);
+    let mut renewed_s = Vec::new();
+    for now_s in 0..150 {
+        frontend.host.passed_us = now_s * SECOND_US;
+        for ticket in take_up(&mut frontend, 1 + now_s * SECOND_US) {
+            frontend.reply(ticket, COMMITTED, 1 + now_s * SECOND_US);
+            renewed_s.push(now_s);
+        }
+    }
+    assert_eq!(renewed_s, [61, 122]);
+
+    // One that is slow and refused does not cost it its connection.
+    frontend.host.passed_us = 200 * SECOND_US;
+    let ticket = (200..202).find_map(|now_s| take_up(&mut frontend, now_s * SECOND_US).pop()).unwrap();
+    frontend.on_not_ready(205 * SECOND_US);
+    frontend.reply(ticket, Err(Refusal::Blocked), 205 * SECOND_US);
+    frontend.on_not_ready(205 * SECOND_US);
+    assert_eq!(frontend.clients[0].close_by_us, None);
 }
 
 #[test]

@@ -419,9 +419,7 @@ fn a_withdrawn_pop_is_refused_and_takes_nothing() -> TestResult {
     ensure(was_partial, "no pop was withdrawn")
 }
 
-/// An open bug: `journal/bugs/pops-run-singly-after-a-failure.md`.
 #[test]
-#[should_panic(expected = "the pops run one by one")]
 fn pops_share_transactions_again_once_their_shard_is_back() {
     let pushes = ["b", "a"].map(|key| format!("RPUSH {key}{}\r\n", " x".repeat(30))).concat();
     let mut stage = Stage::sending("s1b", &(pushes + &"BLPOP b 0\r\nBLPOP a 0\r\n".repeat(30)), 36).unwrap();
