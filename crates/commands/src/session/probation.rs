@@ -10,7 +10,7 @@ use skein_data::ShardId;
 
 use super::overdue::shards_of;
 use crate::NodeInfo;
-use crate::plan::Plan;
+use crate::plan::{Goal, Plan};
 
 /// What a pipeline has learned since such a refusal.
 #[derive(Default)]
@@ -22,14 +22,24 @@ pub(super) struct Probation {
 
 impl Probation {
     pub fn clears(&self, plan: &Plan, node: &dyn NodeInfo) -> bool {
-        shards_of(plan, node.slot_map()).iter().all(|shard| self.answered.contains(shard))
+        shards(plan, node).iter().all(|shard| self.answered.contains(shard))
     }
 
     pub fn on_started(&mut self, plan: &Plan, node: &dyn NodeInfo) {
-        self.asked = shards_of(plan, node.slot_map());
+        self.asked = shards(plan, node);
     }
 
     pub fn on_ended(&mut self, is_answered: bool) {
         self.answered.extend(self.asked.drain(..).filter(|_| is_answered));
     }
+}
+
+/// The steps of a blocking pop do not name its keys.
+fn shards(plan: &Plan, node: &dyn NodeInfo) -> Vec<ShardId> {
+    let keys = match plan.waiting.as_ref().map(|waiting| &waiting.goal) {
+        Some(Goal::Pop { keys, .. }) => keys,
+        Some(Goal::Move(source)) => std::slice::from_ref(source),
+        _ => return shards_of(plan, node.slot_map()),
+    };
+    keys.iter().map(|key| node.slot_map().shard_of(key)).collect()
 }
