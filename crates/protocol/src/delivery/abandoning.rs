@@ -81,7 +81,9 @@ impl Scheduler {
             let Some(doubt) = self.doubt_before(lock, store, env.cx) else { continue };
             match self.conflicts.owner(lock) {
                 Owner::Reads => self.refuse_reads(lock, doubt, env),
-                Owner::Transaction(id) if self.open[&id].may_be_abandoned() => {
+                Owner::Transaction(id)
+                    if self.open[&id].may_be_abandoned() && !self.outwaits_handover(&self.open[&id], env) =>
+                {
                     env.cx.send(id.delegate, self.contention(id, &self.open[&id].part, doubt, env.cx));
                     self.abandon(id, doubt.mark(), env);
                 }

@@ -45,6 +45,11 @@ impl Succession {
     pub fn awaits_parts(&self, cx: &Context) -> bool {
         self.invited_us.is_some_and(|invited_us| cx.now_us - invited_us < cx.timing.retry_us / 2)
     }
+
+    /// Whether a leader has lately given way to this replica. Nobody tells its directory so.
+    pub fn was_invited(&self, cx: &Context) -> bool {
+        self.invited_us.is_some_and(|invited_us| cx.now_us - invited_us < cx.timing.quorum_us)
+    }
 }
 
 impl Group {

@@ -43,6 +43,8 @@ struct LeaderEntry {
     ballot: Ballot,
     /// The replica to which that leader has said that it gives way. It is taken for the leader until it is suspected.
     heir: Option<u8>,
+    /// When a leader was last heard to give way.
+    handed_over_us: Option<u64>,
     state: State,
     /// When that leader was last heard acting as one, on the host's monotonic clock.
     verified_us: Option<u64>,
@@ -339,12 +341,19 @@ impl Directory {
             *entry = LeaderEntry {
                 ballot,
                 heir: Some(heir.replica),
+                handed_over_us: Some(cx.now_us),
                 state: State::Trusted,
                 verify_us: 0,
                 ..*entry
             };
             self.found.push(heir.shard);
         }
+    }
+
+    /// Whether a leader of the shard has lately given way of its own accord, as in a rolling restart.
+    pub fn has_handed_over(&self, shard: ShardId, cx: &Context) -> bool {
+        let handed_over_us = self.shards[usize::from(shard)].handed_over_us;
+        handed_over_us.is_some_and(|at_us| cx.now_us - at_us < cx.timing.quorum_us)
     }
 
     /// Records a request from another node.

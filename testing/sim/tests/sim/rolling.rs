@@ -213,9 +213,32 @@ fn contending_clients_outlast_quick_restarts() -> TestResult {
     contenders_outlast_restarts(10)
 }
 
+#[test]
+fn contending_clients_outlast_quick_restarts_on_slow_disks() -> TestResult {
+    [50, 70, 80].into_iter().try_for_each(contenders_outlast_restarts)
+}
+
 /// See `journal/bugs/elections-in-a-row-refuse-contenders.md`.
 #[test]
 #[should_panic(expected = "refusals")]
-fn contending_clients_outlast_quick_restarts_on_slow_disks() {
-    contenders_outlast_restarts(80).unwrap();
+fn contending_clients_outlast_elections_that_leave_no_gap() {
+    contenders_outlast_restarts(125).unwrap();
+}
+
+#[test]
+fn a_shard_that_fails_just_after_a_handover_holds_up_nobody_who_does_not_need_it() -> TestResult {
+    for bystander in ["set x0 b", "set x0 b, set x2 b"] {
+        let mut cluster = TestCluster::new(settings(SHARDS))?;
+        cluster.call("s2a", "set x0 a, set x1 a")?;
+        cluster.world.leave(node("s1a")?);
+        cluster.run(20 * DELAY_US)?;
+        (0..3).for_each(|replica| cluster.world.pause(NodeId { shard: 1, replica }, 2_000 * DELAY_US));
+        (0..2).try_for_each(|_| cluster.ask("s2a", "set x0 a, set x1 a").map(drop))?;
+        cluster.run(5 * DELAY_US)?;
+        let ticket = cluster.ask("s2a", bystander)?;
+        cluster.run(1_000 * DELAY_US)?;
+        let took_us = cluster.committed_after_us(ticket)?;
+        ensure(took_us < 50 * DELAY_US, (bystander, took_us))?;
+    }
+    Ok(())
 }

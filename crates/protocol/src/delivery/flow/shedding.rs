@@ -12,6 +12,8 @@
 //!    Queued ones stay, because the first of them hold votes on other shards. Urgent requests get no warning and have
 //!    higher limits, so the delegates whose clients have waited least slow down.
 //!
+//! During a rolling restart, the first two [spare](Scheduler::outwaits_handover) a short queue whose members all need the same shards.
+//!
 //! Each warning or refusal names the key, and the [delegate](crate::delegate) then limits what it sends for that key.
 
 use skein_data::{Claim, Part, ShardId, View};
@@ -175,6 +177,7 @@ impl Scheduler {
             } else if is_stalled
                 && self.conflicts.is_in_the_way(open.lock)
                 && !self.is_only_slow(open, patience_us, env)
+                && !self.outwaits_handover(open, env)
             {
                 in_the_way.push(id);
                 // If the other shards answer, it is only slow. Omitting its sample would bias the timeout downwards.
@@ -207,6 +210,22 @@ impl Scheduler {
                 .neighbours(open.lock)
                 .enumerate()
                 .all(|(count, lock)| count < MAX_ALIKE && is_alike(lock))
+    }
+
+    /// Whether it keeps its place while its shards change leaders by plan. The few others at its keys wait for the same elections, so
+    /// nobody would gain from abandoning it. Its next attempt would come after newer requests, and meet the next election.
+    pub(in crate::delivery) fn outwaits_handover(&self, open: &Open, env: &Env) -> bool {
+        let shards = &open.proposed.destinations;
+        let is_alike = |lock| match self.conflicts.owner(lock) {
+            Owner::Transaction(id) => self.open[&id].proposed.destinations == *shards,
+            Owner::Reads => false,
+        };
+        let mut neighbours = self.conflicts.neighbours(open.lock).enumerate();
+        let is_planned = env.group.succession.was_invited(env.cx)
+            || shards.iter().any(|&shard| env.directory.has_handed_over(shard, env.cx));
+        is_planned
+            && !open.others().any(|shard| env.directory.has_failed(shard, env.cx))
+            && neighbours.all(|(count, lock)| count < MAX_ALIKE && is_alike(lock))
     }
 
     /// The transaction in doubt for which a waiting lock should wait no longer, if any.
