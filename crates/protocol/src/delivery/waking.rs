@@ -65,6 +65,10 @@ struct Line {
     stock: Stock,
     /// Of each consumer group that has waiters.
     groups: BTreeMap<Blob, Stock>,
+    /// Of a stream, at the last look.
+    last_id: StreamId,
+    /// It has been written since.
+    is_written: bool,
     needs_look: bool,
 }
 
@@ -151,6 +155,12 @@ impl Line {
         }
     }
 
+    /// Whether some who wait for a stream are asleep, and whether some are awake.
+    fn has_readers(&self) -> [bool; 2] {
+        let first = (Want::EntryAfter(StreamId::MIN), 0);
+        [self.asleep.keys().next_back(), self.awake.last()].map(|last| last >= Some(&first))
+    }
+
     fn ask_for_look(&mut self, key: &Blob, to_look_at: &mut VecDeque<Blob>) {
         if !std::mem::replace(&mut self.needs_look, true) {
             to_look_at.push_back(key.clone());
@@ -159,6 +169,7 @@ impl Line {
 
     /// Those who should be woken now.
     fn choose(&mut self, offer: Option<Offer>) -> Vec<Who> {
+        self.last_id = if let Some(Offer::ToRead(last_id)) = offer { last_id } else { StreamId::MIN };
         let sleepers = |places: Range<_>| self.asleep.range(places).map(|(_, who)| who);
         if let Some(Offer::ToTake(want, elements)) = offer {
             return self.stock.choose(elements, self.awake.len(), sleepers(places(want)));
@@ -276,6 +287,16 @@ impl AwaitedKeys {
         if let Want::EntryAfter(id) = want { Some((*id, *arrival)) } else { None }
     }
 
+    pub fn keys<'a>(&'a self, cx: &mut Context) -> impl Iterator<Item = &'a Blob> + use<'a> {
+        cx.count_steps(self.lines.len());
+        self.lines.keys()
+    }
+
+    /// That of an awaited stream, at the last look.
+    pub fn last_id(&self, key: &Blob) -> Option<StreamId> {
+        Some(self.lines.get(key)?.last_id)
+    }
+
     pub fn on_lost(&mut self, node: NodeId) {
         self.lost.insert(node);
     }
@@ -291,6 +312,7 @@ impl AwaitedKeys {
         }
         for (key, _) in writes.iter().filter(|(key, _)| key.space == Space::Data) {
             if let Some(line) = self.lines.get_mut(&key.name) {
+                line.is_written = true;
                 line.ask_for_look(&key.name, &mut self.to_look_at);
             }
         }
@@ -354,7 +376,7 @@ impl AwaitedKeys {
                 self.lines.remove(&key);
                 continue;
             };
-            line.needs_look = false;
+            (line.needs_look, line.is_written) = (false, false);
             let whole_key = Key::data(key.clone());
             let found = data.try_get(&whole_key);
             let (is_missed, value) = (found.is_none(), found.flatten().map(|record| record.value));
@@ -388,6 +410,15 @@ impl AwaitedKeys {
 }
 
 impl Scheduler {
+    /// Whether a reader of this stream has been woken, or may be about to be, and has not said what came of that.
+    pub(super) fn owes_entries(&self, stream: &Blob) -> bool {
+        self.awaited.lines.get(stream).is_some_and(|line| {
+            let [asleep, awake] = line.has_readers();
+            let has_writer = || self.conflicts.delays_reads(self.overlay.find(&Key::data(stream.clone())));
+            awake || (asleep && (line.is_written || has_writer()))
+        })
+    }
+
     /// A delivery counts before it has committed. The attempts that it causes are ordered after it.
     #[inline]
     pub fn wake_waiters(&mut self, store: &impl View, cx: &mut Context) {

@@ -1,0 +1,128 @@
+//! Lets a stream's woken readers go before a part that would remove their entries.
+//!
+//! An `XREADGROUP` writes, and an `XREAD` of several streams reads them at one instant. So neither can be answered [from the past](super::missed_entries).
+//! The part waits before it is proposed, as it might in the network, so no outcome depends on this. The wait is short, and all waits
+//! together take a small share of the leader's time.
+
+use std::collections::BTreeMap;
+
+use skein_data::{Blob, CollectionOp, ExpiryOp, Keep, Op, Part, StreamId, StreamOp, View};
+
+use super::proposing::Arrival;
+use super::{Env, Scheduler};
+use crate::context::Context;
+use crate::{OriginTag, Request, TxnId};
+
+/// A woken reader has sent its last attempt after this many round trips.
+const READERS_ROUND_TRIPS: u64 = 4;
+
+/// Parts wait for one in so many microseconds at most, on average over this long.
+const SHARE: u64 = 10;
+const PERIOD_US: u64 = 5_000_000;
+
+/// No more parts wait at once, and each for no more streams.
+const MAX_PARTS: usize = 16;
+const MAX_STREAMS: usize = 64;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Removals {
+    held: BTreeMap<TxnId, Held>,
+    /// The part whose wait is just ending.
+    released: Option<TxnId>,
+    /// When the waits up to `charged_us` will have been made up for.
+    repaid_us: u64,
+    charged_us: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Held {
+    request: Request,
+    streams: Vec<Blob>,
+    until_us: u64,
+}
+
+impl Removals {
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    fn charge(&mut self, now_us: u64) {
+        let waited_us = if self.is_empty() { 0 } else { now_us - self.charged_us };
+        (self.repaid_us, self.charged_us) = (self.repaid_us.max(now_us) + SHARE * waited_us, now_us);
+    }
+}
+
+/// Whether `op` can remove a stream's entry `last_id`. Counts the entries that its part has `added` behind that.
+fn removes_last(op: &Op, last_id: StreamId, added: &mut u64) -> bool {
+    let trim = match op {
+        Op::Collection(op) if let CollectionOp::Stream(op) = &**op => match op {
+            StreamOp::Add { trim, .. } => {
+                *added += 1;
+                *trim
+            }
+            StreamOp::Trim(trim) => Some(*trim),
+            StreamOp::Delete(ids) => return ids.iter().any(|&id| id >= last_id),
+            _ => None,
+        },
+        Op::Expiry(op) => return matches!(**op, ExpiryOp::Set { .. }),
+        op => return matches!(op, Op::Delete | Op::Set(_)),
+    };
+    trim.is_some_and(|trim| match trim.keep {
+        Keep::Newest(kept) => kept <= *added,
+        Keep::From(first_id) => first_id > last_id,
+    })
+}
+
+impl Scheduler {
+    /// Keeps a part until the readers have had their entries, or else gives it back.
+    #[inline]
+    pub(super) fn hold_removal(&mut self, arrival: Arrival, origin: Option<OriginTag>, cx: &mut Context) -> Option<Arrival> {
+        if self.awaited.is_empty() || arrival.part.is_urgent || self.removals.released == Some(arrival.id) {
+            return Some(arrival);
+        } else if self.removals.held.contains_key(&arrival.id) {
+            return None;
+        }
+        self.removals.charge(cx.now_us);
+        if self.removals.repaid_us > cx.now_us + PERIOD_US || self.removals.held.len() >= MAX_PARTS {
+            return Some(arrival);
+        }
+        let streams = self.endangered_streams(&arrival.part, cx);
+        if streams.is_empty() {
+            return Some(arrival);
+        }
+        let Arrival { id, destinations, part, limit } = arrival;
+        // Its other shards keep their keys locked meanwhile.
+        let wait_us = match destinations.len() {
+            1 => cx.timing.suspicion_us + READERS_ROUND_TRIPS * cx.round_trip_us(),
+            _ => self.stall_timeout.us(cx),
+        };
+        let until_us = cx.now_us + wait_us.min(cx.timing.refuse_us / 4);
+        let request = Request::Part { id, destinations, part, origin, limit };
+        self.removals.held.insert(id, Held { request, streams, until_us });
+        None
+    }
+
+    fn endangered_streams(&self, part: &Part, cx: &mut Context) -> Vec<Blob> {
+        let mut added = BTreeMap::new();
+        let steps = part.steps.iter().filter(|step| {
+            let last_id = self.awaited.last_id(&step.key.name);
+            last_id.is_some_and(|id| removes_last(&step.op, id, added.entry(&step.key).or_default()))
+        });
+        let flushed = part.flushes().then(|| self.awaited.keys(cx)).into_iter().flatten();
+        let streams = steps.map(|step| &step.key.name).chain(flushed);
+        streams.filter(|stream| self.owes_entries(stream)).take(MAX_STREAMS).cloned().collect()
+    }
+
+    /// Serves a part whose wait is over, and returns whether there was one.
+    #[inline]
+    pub(super) fn release_removal(&mut self, store: &impl View, env: &mut Env) -> bool {
+        let is_over = |held: &Held| env.cx.now_us >= held.until_us || !held.streams.iter().any(|it| self.owes_entries(it));
+        let Some((&id, _)) = self.removals.held.iter().find(|(_, held)| is_over(held)) else { return false };
+        self.removals.charge(env.cx.now_us);
+        let held = self.removals.held.remove(&id).expect("it was just seen");
+        self.removals.released = Some(id);
+        self.serve(id.delegate, held.request, store, env);
+        self.removals.released = None;
+        true
+    }
+}
