@@ -6,10 +6,10 @@
 //!   it is for units without conditions and tokens, which can only be rejected by an error, and seldom are.
 //! - A [**batch**](Transaction::batch) keeps them apart, and each gets its own answer. It is used as soon as one unit needs that.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{CollectionOp, Key, Op, Step, StreamOp, Transaction};
+use skein_data::{CollectionOp, ExpiryOp, Keep, Key, NewId, Op, Step, StreamId, StreamOp, Transaction};
 
 use crate::interpreter::Work;
 use crate::limits::{MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
@@ -84,8 +84,8 @@ fn adds_entry(op: &Op) -> bool {
 /// The units that have been chosen so far.
 pub(super) struct Combination<'a> {
     plans: Vec<&'a Plan>,
-    /// Those that they add to.
-    streams: BTreeSet<&'a Key>,
+    /// Those that they add to, each with the least id that its first new entry is likely to get, and with the number of entries.
+    streams: BTreeMap<&'a Key, (StreamId, u64)>,
     traits: Traits,
     max_units: usize,
     steps: usize,
@@ -105,7 +105,7 @@ impl<'a> Combination<'a> {
         let clocks = FewClocks::new(host.slot_map());
         Self {
             plans,
-            streams: BTreeSet::new(),
+            streams: BTreeMap::new(),
             traits,
             max_units,
             steps: 0,
@@ -122,12 +122,21 @@ impl<'a> Combination<'a> {
         self.plans.len()
     }
 
-    /// Whether `plan` trims a stream, or deletes from one, after the units so far have added to any, or removes one that they have added to.
+    /// Whether `plan` trims a stream, or deletes from one, after the units so far have added to any, or removes what they have added.
     pub fn could_lose_entries_to(&self, plan: &Plan) -> bool {
         let removes =
             |step: &Step| matches!(on_stream(&step.op), Some(StreamOp::Trim(_) | StreamOp::Delete(_)));
-        let replaces =
-            |step: &Step| matches!(step.op, Op::Delete | Op::Set(_)) && self.streams.contains(&step.key);
+        let replaces = |step: &Step| match (on_stream(&step.op), self.streams.get(&step.key)) {
+            (Some(StreamOp::Add { trim: Some(trim), .. }), Some(&(first_id, added))) => match trim.keep {
+                Keep::Newest(kept) => kept <= added,
+                Keep::From(kept_id) => kept_id > first_id,
+            },
+            (_, Some(_)) => {
+                matches!(step.op, Op::Delete | Op::Set(_))
+                    || matches!(step.expiry_op(), Some(ExpiryOp::Set { .. }))
+            }
+            (_, None) => matches!(step.op, Op::Flush),
+        };
         self.traits.adds_entries && plan.steps().iter().any(|step| removes(step) || replaces(step))
     }
 
@@ -157,11 +166,23 @@ impl<'a> Combination<'a> {
         }
         self.plans.push(plan);
         if unit.adds_entries {
-            self.streams
-                .extend(plan.steps().iter().filter(|step| adds_entry(&step.op)).map(|step| &step.key));
+            plan.steps().iter().for_each(|step| self.note_entry(step));
         }
         (self.traits, self.entries) = (self.traits.union(unit), self.offered);
         true
+    }
+
+    fn note_entry(&mut self, step: &'a Step) {
+        const CLOCK_SLACK_MS: u64 = 1_000;
+        let Some(&StreamOp::Add { id, .. }) = on_stream(&step.op) else { return };
+        let least_id = || match id {
+            NewId::Exact(id) => id,
+            NewId::NextIn(ms) | NewId::Pinned(ms) => StreamId { ms, sequence: 0 },
+            NewId::Auto => {
+                StreamId { ms: (self.host.unix_us() / 1_000).saturating_sub(CLOCK_SLACK_MS), sequence: 0 }
+            }
+        };
+        self.streams.entry(&step.key).or_insert_with(|| (least_id(), 0)).1 += 1;
     }
 
     fn allows(&self, unit: Traits) -> bool {

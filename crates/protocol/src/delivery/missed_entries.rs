@@ -89,7 +89,10 @@ impl Scheduler {
             return;
         }
         let mut left_bytes = ALLOWANCE_BYTES;
-        for Step { key, .. } in part.steps.iter().filter(|step| may_remove_entries(&step.op)) {
+        let flushed = part.flushes().then(|| self.awaited.keys().filter(|key| self.owes_entries(key)));
+        let flushed = Vec::from_iter(flushed.into_iter().flatten().cloned().map(Key::data));
+        let steps = part.steps.iter().filter(|step| may_remove_entries(&step.op));
+        for key in steps.map(|step| &step.key).chain(&flushed) {
             let mut below = StreamId::MAX;
             while let Some((after, waiter)) = self.awaited.last_reader(&key.name, below)
                 && left_bytes > 0

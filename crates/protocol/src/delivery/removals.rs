@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::{OriginTag, Request, TxnId};
 
 /// A woken reader has sent its last attempt after this many round trips.
-const READERS_ROUND_TRIPS: u64 = 4;
+const READERS_ROUND_TRIPS: u64 = 5;
 
 /// Parts wait for one in so many microseconds at most, on average over this long.
 const SHARE: u64 = 10;
@@ -76,7 +76,12 @@ fn removes_last(op: &Op, last_id: StreamId, added: &mut u64) -> bool {
 impl Scheduler {
     /// Keeps a part until the readers have had their entries, or else gives it back.
     #[inline]
-    pub(super) fn hold_removal(&mut self, arrival: Arrival, origin: Option<OriginTag>, cx: &mut Context) -> Option<Arrival> {
+    pub(super) fn hold_removal(
+        &mut self,
+        arrival: Arrival,
+        origin: Option<OriginTag>,
+        cx: &mut Context,
+    ) -> Option<Arrival> {
         if self.awaited.is_empty() || arrival.part.is_urgent || self.removals.released == Some(arrival.id) {
             return Some(arrival);
         } else if self.removals.held.contains_key(&arrival.id) {
@@ -92,9 +97,10 @@ impl Scheduler {
         }
         let Arrival { id, destinations, part, limit } = arrival;
         // Its other shards keep their keys locked meanwhile.
+        let stall_us = self.stall_timeout.us(cx);
         let wait_us = match destinations.len() {
-            1 => cx.timing.suspicion_us + READERS_ROUND_TRIPS * cx.round_trip_us(),
-            _ => self.stall_timeout.us(cx),
+            1 => (2 * stall_us).max(READERS_ROUND_TRIPS * cx.round_trip_us()),
+            _ => stall_us,
         };
         let until_us = cx.now_us + wait_us.min(cx.timing.refuse_us / 4);
         let request = Request::Part { id, destinations, part, origin, limit };
@@ -108,7 +114,8 @@ impl Scheduler {
             let last_id = self.awaited.last_id(&step.key.name);
             last_id.is_some_and(|id| removes_last(&step.op, id, added.entry(&step.key).or_default()))
         });
-        let flushed = part.flushes().then(|| self.awaited.keys(cx)).into_iter().flatten();
+        let flushed =
+            part.flushes().then(|| self.awaited.keys()).into_iter().flatten().inspect(|_| cx.count_steps(1));
         let streams = steps.map(|step| &step.key.name).chain(flushed);
         streams.filter(|stream| self.owes_entries(stream)).take(MAX_STREAMS).cloned().collect()
     }
@@ -116,7 +123,9 @@ impl Scheduler {
     /// Serves a part whose wait is over, and returns whether there was one.
     #[inline]
     pub(super) fn release_removal(&mut self, store: &impl View, env: &mut Env) -> bool {
-        let is_over = |held: &Held| env.cx.now_us >= held.until_us || !held.streams.iter().any(|it| self.owes_entries(it));
+        let is_over = |held: &Held| {
+            env.cx.now_us >= held.until_us || !held.streams.iter().any(|it| self.owes_entries(it))
+        };
         let Some((&id, _)) = self.removals.held.iter().find(|(_, held)| is_over(held)) else { return false };
         self.removals.charge(env.cx.now_us);
         let held = self.removals.held.remove(&id).expect("it was just seen");

@@ -287,8 +287,7 @@ impl AwaitedKeys {
         if let Want::EntryAfter(id) = want { Some((*id, *arrival)) } else { None }
     }
 
-    pub fn keys<'a>(&'a self, cx: &mut Context) -> impl Iterator<Item = &'a Blob> + use<'a> {
-        cx.count_steps(self.lines.len());
+    pub fn keys(&self) -> impl Iterator<Item = &Blob> {
         self.lines.keys()
     }
 

@@ -2,8 +2,9 @@
 
 use skein_data::{Answer, Keep, NewId, Op, Step, StreamId, StreamOp, Transaction, Trim, Want};
 use skein_protocol::Prepared;
+use skein_sim::sessions::{Connection, Sessions};
 
-use crate::cluster::settings;
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::unchecked::{UncheckedCluster, key, nodes};
 
 fn add(trim: Option<Trim>) -> Op {
@@ -59,4 +60,154 @@ fn a_blocked_reader_gets_a_removed_entry_from_a_new_leader() {
     cluster.restart(nodes(0, "a")[0]);
     cluster.run(1_000);
     assert_eq!(entries(&mut cluster, 1_100), 1, "the reader has missed it");
+}
+
+/// Clients of two shards. Shard 0 has `{b}`, with a stream and its group, and shard 1 has `{a}`.
+struct Clients {
+    cluster: TestCluster,
+    sessions: Sessions,
+}
+
+const ONE_STREAM: &str = "XREAD BLOCK 0 STREAMS {b} 0";
+const TWO_STREAMS: &str = "XREAD BLOCK 0 STREAMS {b}2 {b} 0 0";
+const TWO_SHARDS: &str = "XREAD BLOCK 0 STREAMS {a} {b} 0 0";
+const IN_GROUP: &str = "XREADGROUP GROUP g c BLOCK 0 STREAMS {b} >";
+const ADD: &str = "XADD {b} 1-1 f first";
+
+impl Clients {
+    fn new() -> TestResult<Self> {
+        let mut clients = Self { cluster: TestCluster::new(settings(2))?, sessions: Sessions::default() };
+        clients.send("s0a", &["XGROUP CREATE {b} g 0 MKSTREAM"], 50)?;
+        Ok(clients)
+    }
+
+    fn send(&mut self, to: &str, commands: &[&str], run_ms: u64) -> TestResult<Connection> {
+        let connection = self.sessions.connect(&self.cluster.world, node(to)?);
+        self.sessions.send(connection, &(commands.join("\r\n") + "\r\n"));
+        self.sessions.run(&mut self.cluster.world, run_ms * DELAY_US)?;
+        Ok(connection)
+    }
+
+    /// How long it takes until all these have succeeded.
+    fn time_ms(&mut self, commands: &[&str], most_ms: u64) -> TestResult<u64> {
+        let (began_us, writer) = (self.cluster.world.now_us(), self.send("s0b", commands, most_ms)?);
+        let replies = self.sessions.replies(writer);
+        ensure(
+            replies.len() == commands.len() && !replies.iter().any(|it| it.text.starts_with('-')),
+            replies.last(),
+        )?;
+        Ok((replies[commands.len() - 1].at_us - began_us) / DELAY_US)
+    }
+}
+
+fn check_reader_gets_first_entry(read: &str, writes: &[&str]) -> TestResult {
+    for [reader_at, writer_at] in [["s1b", "s0a"], ["s1b", "s0b"], ["s0a", "s1c"], ["s0c", "s1a"]] {
+        let mut clients = Clients::new()?;
+        let reader = clients.send(reader_at, &[read], 30)?;
+        clients.send(writer_at, writes, 100 + 10 * writes.len() as u64)?;
+        let replies = clients.sessions.replies(reader);
+        let has_it = replies.iter().any(|reply| reply.text.contains("first"));
+        ensure(has_it, ("the reader has missed it", read, writes.last(), reader_at, writer_at, replies))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn every_kind_of_reader_gets_an_entry_that_the_next_command_removes() -> TestResult {
+    for removal in [
+        "XTRIM {b} MAXLEN 0",
+        "XTRIM {b} MINID 2",
+        "XDEL {b} 1-1",
+        "DEL {b}",
+        "SET {b} text EX 9",
+        "XADD {b} MAXLEN 1 2-1 f second",
+        "XADD {b} MINID 2 2-1 f second",
+    ] {
+        for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
+            check_reader_gets_first_entry(read, &[ADD, removal])?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn readers_get_an_entry_that_a_transaction_of_several_removes() -> TestResult {
+    for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
+        check_reader_gets_first_entry(read, &[ADD, "FLUSHALL"])?;
+        check_reader_gets_first_entry(read, &[ADD, "DEL {a} {b}"])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_slow_reader_of_one_stream_gets_an_entry_that_is_flushed() -> TestResult {
+    let mut clients = Clients::new()?;
+    let reader = clients.send("s1b", &[ONE_STREAM], 30)?;
+    clients.cluster.world.pause(node("s1b")?, 100 * DELAY_US);
+    clients.send("s0b", &[ADD, "FLUSHALL"], 200)?;
+    let replies = clients.sessions.replies(reader);
+    ensure(replies.iter().any(|reply| reply.text.contains("first")), replies)
+}
+
+#[test]
+fn a_paused_reader_delays_only_the_removal_of_its_entry_and_briefly() -> TestResult {
+    for (write, most_ms) in [
+        ("DEL {b}", 60),
+        ("FLUSHALL", 30),
+        ("XADD {b} MAXLEN 2 2-1 f second", 12),
+        ("XDEL {b} 1-0", 12),
+        ("EXPIRE {b} 9", 12),
+    ] {
+        let mut clients = Clients::new()?;
+        clients.send("s1b", &[IN_GROUP], 30)?;
+        clients.cluster.world.pause(node("s1b")?, 1_000 * DELAY_US);
+        clients.time_ms(&[ADD, write], most_ms)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn readers_that_keep_coming_take_a_small_share_of_a_writers_time() -> TestResult {
+    let time_ms = |kept: u64| {
+        let mut clients = Clients::new()?;
+        for reader in ["s0a", "s0c", "s1a", "s1b", "s1c"] {
+            clients.send(reader, &["XREAD BLOCK 0 STREAMS {b} $"; 1_500], 1)?;
+        }
+        let writer = clients.sessions.connect(&clients.cluster.world, node("s0b")?);
+        for sent in 0..1_500 {
+            clients.sessions.send(writer, &format!("XADD {{b}} MAXLEN {kept} * f v\r\n"));
+            while clients.sessions.replies(writer).len() == sent {
+                clients.sessions.run(&mut clients.cluster.world, DELAY_US)?;
+            }
+        }
+        let replies = clients.sessions.replies(writer);
+        TestResult::Ok((replies[1_499].at_us - replies[0].at_us) / DELAY_US)
+    };
+    let (free_ms, held_ms) = (time_ms(2)?, time_ms(1)?);
+    ensure(held_ms < free_ms * 9 / 8 + 600, (free_ms, held_ms))
+}
+
+#[test]
+#[should_panic(expected = "the reader has missed it")]
+fn a_reader_gets_an_entry_from_a_pipeline_that_is_behind() {
+    let earlier = ["XADD {b}3 * f v", "XTRIM {b}3 MAXLEN 0"].repeat(60);
+    check_reader_gets_first_entry(ONE_STREAM, &[&earlier[..], &[ADD, "DEL {b}"]].concat()).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the reader has missed it")]
+fn a_reader_gets_an_entry_between_two_pipelined_scripts() {
+    let scripts =
+        ["EVAL \"redis.call('XADD', '{b}', '*', 'f', 'first')\" 0", "EVAL \"redis.call('DEL', '{b}')\" 0"];
+    check_reader_gets_first_entry(ONE_STREAM, &scripts).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the reader has missed it")]
+fn a_paused_reader_in_a_group_gets_a_removed_entry() {
+    let mut clients = Clients::new().unwrap();
+    let reader = clients.send("s1b", &[IN_GROUP], 30).unwrap();
+    clients.cluster.world.pause(node("s1b").unwrap(), 100 * DELAY_US);
+    clients.time_ms(&[ADD, "XTRIM {b} MAXLEN 0"], 200).unwrap();
+    assert!(!clients.sessions.replies(reader).is_empty(), "the reader has missed it");
 }
