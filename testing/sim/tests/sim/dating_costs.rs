@@ -15,7 +15,9 @@ fn a_date_costs_a_block_of_two_shards_three_delays_and_a_queue_at_one_key_none()
         ("append x0 a, set x1 a", 1, 3),
         ("append seat0 a, set x1 a", 1, 6),
         ("get seat0, get seat1, set x1 a", 1, 6),
-        ("get seat0, get seat1, set new0 a for 900, set new1 a for 900", 1, 6),
+        ("get seat0, get seat1, set new0 a for 900000, set new1 a for 900000", 1, 6),
+        // Two shards that give short lifetimes first tell each other of their locks.
+        ("get seat0, get seat1, set new0 a for 900, set new1 a for 900", 1, 7),
         ("ttl seat0, ttl seat1, set x1 a", 1, 6),
         ("set new0 a for 900, pttl new0, set x1 a", 1, 6),
         // The other shard is dated after the reference.
@@ -50,7 +52,7 @@ fn a_dated_read_of_two_shards_is_answered_over_very_slow_links() -> TestResult {
 /// Runs `load` for 80 delays, with a request of each of `bystanders` in every one. Returns the longest that each has taken, and the load.
 fn longest_delays(load: &[&str], bystanders: &[&str], pause: Option<u64>) -> TestResult<Vec<u64>> {
     let mut cluster = TestCluster::new(settings(3))?;
-    let keys = ["seat0", "seat1", "seat2", "own0"].map(|key| format!("set {key} ann for 9000"));
+    let keys = ["seat0", "seat1", "seat2", "own0"].map(|key| format!("set {key} ann for 909000"));
     cluster.call("s0a", &keys.join(", "))?;
     let mut tickets = vec![Vec::new(); bystanders.len() + 1];
     for delays in 0..80 {

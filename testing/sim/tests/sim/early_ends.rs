@@ -67,6 +67,7 @@ fn check_lifetime_counts_from_turn(
     (reader, unwritten): (&str, &str),
 ) -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
+    cluster.call("s0a", "set old0 a for 900000, set old1 a for 900000")?;
     for from in held {
         cluster.world.hold(node(from)?, node("s1a")?, 60 * DELAY_US);
     }
@@ -87,11 +88,35 @@ fn a_lifetime_does_not_run_while_only_another_shard_waits() -> TestResult {
     check_lifetime_counts_from_turn("", ["s0a", "s0c"], ("s1a", "sold1"))
 }
 
-/// Both leaders want to vote last, so neither does.
+/// Both leaders want to vote last.
+#[test]
+fn a_lifetime_does_not_run_while_another_shard_waits_that_gives_one_too() -> TestResult {
+    check_lifetime_counts_from_turn(" for 500", ["s0a", "s0c"], ("s1a", "sold1"))
+}
+
+/// Without a further round, each would be dated at the start of its span.
+#[test]
+fn nor_if_both_renew_a_lifetime() -> TestResult {
+    check_lifetime_counts_from_turn(" for 500, get old0, get old1", ["s0a", "s0c"], ("s1a", "sold1"))
+}
+
+/// The shard that it has read may decide it last, and needs the other's vote for that.
 #[test]
 #[should_panic(expected = "a lifetime that began before")]
-fn a_lifetime_does_not_run_while_another_shard_waits_that_gives_one_too() {
-    check_lifetime_counts_from_turn(" for 500", ["s0a", "s0c"], ("s1a", "sold1")).unwrap();
+fn a_scripts_lifetime_does_not_run_while_its_decider_waits() {
+    let left_ms = || {
+        let mut cluster = TestCluster::new(settings(2))?;
+        let source = "redis.call('SET', KEYS[1], 'ann', 'PX', 50) return redis.call('INCR', KEYS[2])";
+        for from in ["s0a", "s0b", "s0c"] {
+            cluster.world.hold(node(from)?, node("s1a")?, 30 * DELAY_US);
+        }
+        let script = cluster.eval("s1b", source, &["seat0", "sold1"].map(String::from))?;
+        cluster.run(25 * DELAY_US)?;
+        assert_eq!(cluster.call("s1a", "get sold1")?, [Output::Nil]);
+        cluster.wait_for(script)?;
+        cluster.left_ms("s0a", "seat0")
+    };
+    assert!(left_ms().unwrap() > 35, "a lifetime that began before its script took effect");
 }
 
 #[test]
