@@ -180,7 +180,7 @@ impl<V: View> Executor<'_, V> {
             }
             Op::Listing(listing) => match **listing {
                 Listing::Watch(_) => Output::Integer(self.timestamp.counter as i64),
-                Listing::Check { .. } => return Ok(None),
+                Listing::Check { .. } | Listing::CheckBoth { .. } => return Ok(None),
             },
             // The host takes the snapshot, and reads the legs.
             Op::Walk(_) => return Ok(None),

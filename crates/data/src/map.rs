@@ -96,6 +96,8 @@ impl MapStore for Records {
                 walked.due.push(key.name.clone());
             } else {
                 walked.count += 1;
+                let deadline_ms = walk.names_wanted.and(record.deadline_ms);
+                walked.deadlines_ms.extend(deadline_ms.map(|at_ms| (walked.keys.len(), at_ms)));
                 walked.keys.extend(walk.names_wanted.map(|_| (key.name.clone(), record.value.kind())));
             }
         }

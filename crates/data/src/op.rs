@@ -240,13 +240,34 @@ pub enum Listing {
         /// What a walk has found after it, in order.
         names: Vec<Blob>,
     },
+    /// The same, and the leader must also know that none of these keys has gone. So no step need read their values.
+    CheckBoth {
+        /// What was watched.
+        pattern: Blob,
+        /// The output of that watch.
+        since: u64,
+        /// What a walk has found after it, in order.
+        names: Vec<Blob>,
+    },
 }
 
 impl Listing {
+    /// The fields of either check.
+    pub fn checked(&self) -> Option<(&Blob, &u64, &[Blob])> {
+        match self {
+            Self::Watch(_) => None,
+            Self::Check { pattern, since, names } | Self::CheckBoth { pattern, since, names } => {
+                Some((pattern, since, names))
+            }
+        }
+    }
+
     fn payload_bytes(&self) -> usize {
         match self {
             Self::Watch(pattern) => pattern.len(),
-            Self::Check { pattern, names, .. } => names.iter().chain([pattern]).map(|it| it.len()).sum(),
+            Self::Check { pattern, names, .. } | Self::CheckBoth { pattern, names, .. } => {
+                names.iter().chain([pattern]).map(|it| it.len()).sum()
+            }
         }
     }
 }

@@ -80,6 +80,9 @@ pub struct WalkResult {
     pub source: KeySource,
     /// How many shards the leader knows to be [closed](crate::Roster::closed).
     pub closed_shards: u16,
+    /// The deadlines among one leg's `keys`, each with its key's index. Its leader takes them out.
+    #[serde(skip)]
+    pub deadlines_ms: Vec<(usize, u64)>,
 }
 
 /// About what an output takes besides its strings.

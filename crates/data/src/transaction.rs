@@ -115,10 +115,10 @@ impl Part {
         })
     }
 
-    /// Whether it has a [`Listing::Check`].
+    /// Whether it has a [check](Listing::checked) of a list of keys.
     #[inline]
     pub fn has_listed_keys(&self) -> bool {
-        self.listings().any(|(_, listing)| matches!(listing, Listing::Check { .. }))
+        self.listings().any(|(_, listing)| listing.checked().is_some())
     }
 
     /// Whether it removes all of its shard's keys, and so conflicts with everything there.

@@ -44,13 +44,14 @@ fn step(position: u32, pattern: &Blob, listing: Listing) -> Step {
 }
 
 impl Listings {
-    /// The [`Listing::Check`] of a pattern that has been searched for.
-    pub fn check(&self, pattern: &Blob) -> Option<Listing> {
+    /// The check of a pattern that has been searched for. A request that `lacks_room` for the keys' records does without them. Any other
+    /// tests each name, so that it need not search again when a key goes.
+    pub fn check(&self, pattern: &Blob, lacks_room: bool) -> Option<Listing> {
         let (since, names) = self.found.get(pattern)?;
-        Some(Listing::Check {
-            pattern: pattern.clone(),
-            since: *since,
-            names: names.iter().cloned().collect(),
+        let (pattern, since, names) = (pattern.clone(), *since, names.iter().cloned().collect());
+        Some(match lacks_room {
+            true => Listing::CheckBoth { pattern, since, names },
+            false => Listing::Check { pattern, since, names },
         })
     }
 
@@ -150,8 +151,14 @@ impl Patterns {
         let written = recorder.written_names().inspect(|name| work_bytes += name.len());
         let mut candidates = BTreeSet::from_iter(written.filter(|name| glob.matches(name)).cloned());
         let check = recorder.source().listing(&pattern);
+        let mut names = Vec::new();
         match &check {
             Some(Listing::Check { names, .. }) => candidates.extend(names.iter().cloned()),
+            Some(Listing::CheckBoth { .. }) if recorder.has_flushed() => {}
+            Some(Listing::CheckBoth { names: found, .. }) => {
+                work_bytes += found.iter().map(|name| size_of::<Blob>() + name.len()).sum::<usize>();
+                names.extend(found.iter().filter(|&name| !candidates.contains(name)).cloned());
+            }
             _ => _ = self.lacking.insert(pattern.clone()),
         }
         self.lacking_at = self.lacking_at.or(check.is_none().then(|| recorder.steps()));
@@ -160,7 +167,6 @@ impl Patterns {
             check.filter(|_| self.checked.insert(pattern.clone())).map(|it| step(position, &pattern, it));
         let tests =
             candidates.into_iter().map(|name| Step { position, key: Key::data(name), op: Op::Exists });
-        let mut names = Vec::new();
         for step in check.into_iter().chain(tests) {
             let name = step.key.name.clone();
             if !recorder.has_room(std::slice::from_ref(&step)) {
@@ -171,6 +177,7 @@ impl Patterns {
                 names.push(name);
             }
         }
+        names.sort();
         Ok(names)
     }
 }

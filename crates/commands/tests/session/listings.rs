@@ -118,3 +118,22 @@ fn a_resend_gets_its_saved_answer_without_a_search() {
         memory.down.insert(0);
     }
 }
+
+#[test]
+fn keys_are_listed_however_large_their_values_are() {
+    for guesses in [None, Some(Default::default())] {
+        let (memory, value) = (&mut Memory { guesses, ..Memory::default() }, "v".repeat(1 << 20));
+        (10..90).for_each(|name| _ = ask(memory, &["SET", &format!("k{name}"), &value]));
+        let count =
+            |first| format!("{first} local all = redis.call('KEYS', 'k*') return {{ok = #all .. all[1]}}");
+        for (first, reply) in [
+            ("", "+80k10"),
+            ("redis.call('DEL', 'k10')", "+79k11"),
+            ("redis.call('SET', 'k0', 1) redis.call('SET', 'k11', 1)", "+80k0"),
+            ("for n = 10, 89 do redis.call('KEYS', 'k' .. n) end", "+80k0"),
+            ("redis.call('KEYS', '*') redis.call('FLUSHALL') redis.call('SET', 'k20', 1)", "+1k20"),
+        ] {
+            assert_eq!(eval(memory, &count(first)), reply, "{first}");
+        }
+    }
+}

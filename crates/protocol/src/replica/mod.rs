@@ -258,10 +258,12 @@ impl Replica {
     }
 
     /// An [`Effect::Walk`] has found this.
-    pub fn handle_walked(&mut self, chunk: &ScanChunk, walked: WalkResult) {
+    pub fn handle_walked(&mut self, chunk: &ScanChunk, mut walked: WalkResult) {
         if self.may_have_dropped(chunk) {
             return;
         }
+        let deadlines_ms = std::mem::take(&mut walked.deadlines_ms);
+        self.scheduler.iter_mut().for_each(|it| it.watch_deadlines(&walked, &deadlines_ms, &mut self.cx));
         let closing = self.scheduler.as_ref().map_or(u16::MAX, Scheduler::closed_shards);
         let walked = WalkResult { closed_shards: closing.max(self.slot_map().roster().closed()), ..walked };
         let id = chunk.id;

@@ -81,6 +81,8 @@ impl KeySnapshot {
             }
             walked.count += 1;
             if walk.names_wanted.is_some() {
+                let deadline_ms = Some(encoding::deadline_ms(value)).filter(|&at_ms| at_ms < u64::MAX);
+                walked.deadlines_ms.extend(deadline_ms.map(|at_ms| (walked.keys.len(), at_ms)));
                 walked
                     .keys
                     .push((name.into(), encoding::kind(value, self.0.reader.store.file_manager.folder())?));

@@ -1,7 +1,7 @@
 //! A leader lets a script's `KEYS` count only if no other key has matched since its search began.
 
 use skein_data::script::Listing;
-use skein_data::{Answer, Key, Op, Output, Step, Transaction};
+use skein_data::{Answer, Deadline, ExpiryOp, Key, Op, Output, Step, Transaction, Walk};
 use skein_protocol::Prepared;
 
 use crate::cluster::settings;
@@ -95,4 +95,61 @@ fn a_write_that_matches_none_of_many_patterns_spoils_no_list() {
     let check = Listing::Check { pattern: pattern(0), since: since as u64, names: Vec::new() };
     let ticket = submit(&mut cluster, (1, "b"), &[(Key::all(), Op::Listing(check.into()))]);
     assert_eq!(cluster.answer(ticket, 1_000), Some(Answer::Committed(Vec::new())));
+}
+
+fn set_for(lifetime_ms: u64) -> Op {
+    ExpiryOp::Set { value: "a".into(), condition: None, deadline: Some(Deadline::In(lifetime_ms)) }.into()
+}
+
+fn commit(cluster: &mut UncheckedCluster, step: (Key, Op)) {
+    let ticket = submit(cluster, (1, "b"), &[step]);
+    assert!(matches!(cluster.answer(ticket, 1_000), Some(Answer::Committed(_))));
+}
+
+/// Creates a key and searches, and returns the step which claims that just this one exists.
+fn find_one(cluster: &mut UncheckedCluster, scope: &Key, create: Op) -> (Key, Op) {
+    commit(cluster, (key_on(0), create));
+    let (_, Op::Listing(check)) = watch(cluster, scope) else { unreachable!() };
+    let walk = Walk::all(Some(9)).request().steps.remove(0);
+    commit(cluster, (walk.key, walk.op));
+    let (since, names) = (*check.checked().unwrap().1, vec![key_on(0).name]);
+    (scope.clone(), Op::Listing(Listing::CheckBoth { pattern: "*".into(), since, names }.into()))
+}
+
+#[test]
+fn an_untested_name_holds_only_until_its_key_goes() {
+    let set = || Op::Set("a".into());
+    for (create, then, wait_ms, holds) in [
+        (set(), set(), 0, true),
+        (set_for(500), Op::Get, 0, true),
+        (set_for(500), Op::Get, 500, false),
+        (set_for(61_000), Op::Get, 61_000, false),
+        (set(), set_for(20), 20, false),
+        (set(), Op::Delete, 0, false),
+        (set(), Op::Flush, 0, false),
+    ] {
+        for scope in [Key::all(), key_on(0)] {
+            let mut cluster = UncheckedCluster::new(settings(2));
+            let check = find_one(&mut cluster, &scope, create.clone());
+            commit(&mut cluster, (if then == Op::Flush { Key::all() } else { key_on(0) }, then.clone()));
+            cluster.run(wait_ms);
+            let ticket = submit(&mut cluster, (1, "b"), &[check]);
+            let expected = if holds { Answer::Committed(Vec::new()) } else { Answer::Stale(Box::default()) };
+            assert_eq!(cluster.answer(ticket, 1_000), Some(expected), "{create:?} {then:?} {scope:?}");
+        }
+    }
+}
+
+#[test]
+fn of_two_scripts_that_spoil_each_others_untested_lists_only_one_commits() {
+    for apart_ms in 0..12 {
+        let mut cluster = UncheckedCluster::new(settings(2));
+        let check = find_one(&mut cluster, &Key::all(), Op::Set("a".into()));
+        let tickets = [(key_on(0), Op::Delete), (key_on(1), Op::Set("a".into()))].map(|write| {
+            cluster.run(apart_ms);
+            submit(&mut cluster, (1, "b"), &[check.clone(), write])
+        });
+        let answers = tickets.map(|ticket| cluster.answer(ticket, 1_000).unwrap());
+        assert!(answers.iter().any(|answer| matches!(answer, Answer::Stale(_))), "{apart_ms} ms apart");
+    }
 }

@@ -253,6 +253,9 @@ impl UncheckedCluster {
                     let saved = disk.store.iter().flat_map(|(_, store)| store.clone()).collect::<Store>();
                     replica.handle_exported(number, saved.export(&export));
                 }
+                Effect::Walk(chunk) if chunk.snapshot.is_none() => {
+                    replica.handle_walked(&chunk, store.walk(&chunk.walk, chunk.end, chunk.now_ms))
+                }
                 Effect::Reply(ticket, reply) => _ = self.replies.insert(ticket, reply.ok()),
                 Effect::Report(event) => events.push(event),
                 _ => {}
