@@ -17,6 +17,9 @@ const KEYS_PER_PAGE: u32 = 4 << 10;
 /// One walk serves no more patterns.
 const PATTERNS_PER_WALK: usize = 256;
 
+/// So many slots are searched one after another, and more in one walk over all keys.
+const FEW_SLOTS: usize = 16;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Listings {
     /// For each pattern, the output of its watch and the names that have been found.
@@ -25,6 +28,8 @@ pub(super) struct Listings {
     search: Option<Search>,
     /// Shards have been asked about the token, and about what a run has read on its way to `KEYS`.
     pub has_probed: bool,
+    /// A search has failed that only a guess may have led to. So each is now for one pattern, and follows a probe.
+    is_wary: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,11 +60,25 @@ impl Listings {
         })
     }
 
-    /// Begins to search for the patterns that a run has lacked, if there are any, and returns the first request.
-    pub fn search(&mut self, patterns: &BTreeSet<Blob>) -> Option<Transaction> {
-        let patterns = Vec::from_iter(patterns.iter().take(PATTERNS_PER_WALK).cloned());
-        self.search = (!patterns.is_empty()).then_some(Search { patterns, walk: None });
+    /// Begins to search for the patterns that a run has lacked, if there are any, and returns the first request. All but the first rest on a guess.
+    pub fn search(&mut self, lacking: &[Blob]) -> Option<Transaction> {
+        let has_few_slots = BTreeSet::from_iter(lacking.iter().map(only_slot)).len() <= FEW_SLOTS;
+        let slot = only_slot(lacking.first()?).filter(|_| has_few_slots);
+        let on_the_way = lacking.iter().filter(|pattern| slot.is_none() || only_slot(pattern) == slot);
+        let patterns = on_the_way.take(if self.is_wary { 1 } else { lacking.len() }).cloned().collect();
+        self.has_probed &= !self.is_wary;
+        self.search = Some(Search { patterns, walk: None });
         self.request()
+    }
+
+    /// Takes the failure of any attempt, and returns whether that was of a search which the request may not need.
+    pub fn retries_search(&mut self) -> bool {
+        let Some(Search { patterns, .. }) = self.search.take() else { return false };
+        let retries = !self.is_wary && patterns.iter().chain(self.found.keys()).any(|it| *it != patterns[0]);
+        if retries {
+            *self = Self { is_wary: true, ..Self::default() };
+        }
+        retries
     }
 
     /// What must be answered before the next run.
@@ -80,12 +99,15 @@ impl Listings {
                     (Some((_, Output::Walked(page))), Some(walk)) => self.on_page(&patterns, page, walk),
                     _ => unreachable!("a search has only watches and pages"),
                 };
-                self.search = walk.is_some().then_some(Search { patterns, walk });
+                self.search = (walk.is_some() || self.is_too_large()).then_some(Search { patterns, walk });
+                if self.is_too_large() {
+                    self.retries_search();
+                }
                 return true;
             }
             // A check has failed, or slots have moved.
             (Answer::Stale(snapshots), _) if snapshots.is_empty() => {
-                *self = Self { has_probed: self.has_probed, ..Self::default() }
+                *self = Self { has_probed: self.has_probed, is_wary: self.is_wary, ..Self::default() }
             }
             _ => {}
         }
@@ -128,8 +150,8 @@ impl Listings {
 pub(super) struct Patterns {
     /// Those whose checks are among its steps.
     checked: BTreeSet<Blob>,
-    /// Those that nobody has searched for. If there are any, the run must not commit.
-    pub lacking: BTreeSet<Blob>,
+    /// The first that nobody has searched for, in the order of the calls. If there are any, the run must not commit.
+    pub lacking: Vec<Blob>,
     /// How many steps came before the first of those.
     pub lacking_at: Option<usize>,
 }
@@ -159,7 +181,8 @@ impl Patterns {
                 work_bytes += found.iter().map(|name| size_of::<Blob>() + name.len()).sum::<usize>();
                 names.extend(found.iter().filter(|&name| !candidates.contains(name)).cloned());
             }
-            _ => _ = self.lacking.insert(pattern.clone()),
+            _ if self.lacking.len() == PATTERNS_PER_WALK || self.lacking.contains(&pattern) => {}
+            _ => self.lacking.push(pattern.clone()),
         }
         self.lacking_at = self.lacking_at.or(check.is_none().then(|| recorder.steps()));
         recorder.charge(work_bytes as u64)?;
