@@ -134,6 +134,7 @@ impl Message {
                 "directory"
             }
             Self::Health(Health::DiskFull | Health::SmallMargin(_) | Health::HasSlack)
+            | Self::Health(Health::Depleted(_))
             | Self::Notice(Notice::ShardFull | Notice::ExceedsMargin(_) | Notice::LargeReply(..)) => "full",
             Self::Ping(_) | Self::Pong { .. } => "ping",
         }

@@ -125,6 +125,7 @@ impl Replica {
         match health {
             Health::DiskFull => self.group.full_disks.on_disk_full(from, cx),
             Health::HasSlack => self.group.full_disks.on_slack(from, cx),
+            Health::Depleted(is_depleted) => self.group.full_disks.on_depleted(from, is_depleted),
             Health::SmallMargin(bytes) => self.group.full_disks.on_small_margin(from, bytes, cx),
             Health::PassedOn(complaint, tail, complainant) if self.scheduler.is_some() => {
                 self.group.on_complaint(from, complaint, tail, complainant, cx)
