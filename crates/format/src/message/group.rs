@@ -285,6 +285,8 @@ pub enum Health {
     Custody(Custody),
     /// The sender's disk is full, but most of its reserve is left. From level 3 on.
     HasSlack,
+    /// Whether the sender's full disk has little more left than it takes to give space back. From level 3 on.
+    Depleted(bool),
 }
 
 /// How a replica leaves its seal with a peer and gets it back, in the order of the steps. See `group/deposits.rs`.

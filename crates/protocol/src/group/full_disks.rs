@@ -9,6 +9,8 @@
 //!
 //! One full disk among three stops nothing. That replica acks until its reserve is used up, and is then left behind.
 
+use skein_data::Level;
+
 use super::{Group, Log};
 use crate::context::Context;
 use crate::{Health, Index, MAX_REPLICAS, NodeId};
@@ -28,6 +30,9 @@ pub(crate) struct FullDisks {
     pub has_own_slack: bool,
     /// See [`Replica::set_depleted`](crate::Replica::set_depleted).
     pub is_depleted: bool,
+    was_depleted: bool,
+    /// What each replica has last said of that. It counts while its disk counts as full.
+    said_depleted: [bool; MAX_REPLICAS],
     /// Until when each replica's reserve counts as having slack.
     slack_until_us: [u64; MAX_REPLICAS],
     tell_us: u64,
@@ -66,13 +71,16 @@ impl FullDisks {
 
     /// Tells the peers if this replica's disk is full or small.
     pub fn announce(&mut self, cx: &mut Context) {
-        if cx.now_us >= self.wake_us() {
+        // Deletes can use up what is left before the next repeat.
+        let has_news = std::mem::replace(&mut self.was_depleted, self.is_depleted) != self.is_depleted;
+        if has_news || cx.now_us >= self.wake_us() {
             self.tell_us = cx.now_us + cx.timing.quorum_us / REPEATS;
             let full = self.own.then_some(Health::DiskFull);
             let slack = (self.own && self.has_own_slack).then_some(Health::HasSlack);
-            for message in
-                full.into_iter().chain(slack).chain(self.own_small_margin_bytes.map(Health::SmallMargin))
-            {
+            let depleted =
+                (self.own && cx.settings.level >= Level::THIRD).then_some(Health::Depleted(self.is_depleted));
+            let small = self.own_small_margin_bytes.map(Health::SmallMargin);
+            for message in [full, slack, depleted, small].into_iter().flatten() {
                 cx.replicas_of(cx.me.shard).for_each(|replica| cx.send(replica, message.clone()));
             }
         }
@@ -84,6 +92,10 @@ impl FullDisks {
 
     pub fn on_slack(&mut self, from: NodeId, cx: &Context) {
         self.slack_until_us[usize::from(from.replica)] = cx.now_us + cx.timing.quorum_us;
+    }
+
+    pub fn on_depleted(&mut self, from: NodeId, is_depleted: bool) {
+        self.said_depleted[usize::from(from.replica)] = is_depleted;
     }
 
     /// Whether every full disk has most of its reserve left.
@@ -131,8 +143,20 @@ impl Group {
         if self.full_disks.until_us.iter().all(|&until_us| cx.now_us >= until_us) {
             return false;
         }
-        let is_full = |node: NodeId| cx.now_us < self.full_disks.until_us[usize::from(node.replica)];
+        self.needs_one_of(|at| cx.now_us < self.full_disks.until_us[at], cx)
+    }
+
+    /// Whether the shard that this replica leads cannot do without a depleted disk. One that it can do without may stay so for good.
+    pub fn is_depleted(&self, cx: &Context) -> bool {
+        let disks = &self.full_disks;
+        let is_depleted = |at: usize| disks.said_depleted[at] && cx.now_us < disks.until_us[at];
+        disks.is_depleted || (0..MAX_REPLICAS).any(is_depleted) && self.needs_one_of(is_depleted, cx)
+    }
+
+    /// Whether the other replicas that are up are no majority.
+    fn needs_one_of(&self, is_chosen: impl Fn(usize) -> bool, cx: &Context) -> bool {
         let up = self.lags(cx).into_iter().filter(|lag| lag.silent_us < cx.timing.quorum_us);
-        up.map(|lag| lag.node).chain([cx.me]).filter(|&node| !is_full(node)).count() < cx.settings.majority()
+        let others = up.map(|lag| lag.node).chain([cx.me]).filter(|node| !is_chosen(node.replica.into()));
+        others.count() < cx.settings.majority()
     }
 }

@@ -17,7 +17,7 @@
 //! And a shard with small disks votes after those with large ones, since their new leaders cast
 //! votes unannounced. It can then still abandon the attempt.
 //!
-//! Even a delete stores the key's name twice, in a tombstone and in a deletion record. Once the leader's disk is **depleted**, those
+//! Even a delete stores the key's name twice, in a tombstone and in a deletion record. Once a disk that the shard needs is **depleted**, those
 //! that free little more than that wait until space has come back, so that there is always room to rewrite a table.
 //!
 //! No delivery waits for room. It would keep its locks, and through the transactions behind it those of other shards.
@@ -84,13 +84,12 @@ impl Scheduler {
                 .iter()
                 .any(|&shard| shard != env.cx.me.shard && env.directory.has_small_disk(shard, env.cx));
         let is_judged = (is_short || meets_small_disk) && !logs_little();
-        if !env.group.full_disks.is_depleted {
+        let is_depleted = env.group.is_depleted(env.cx);
+        if !is_depleted {
             self.room.depleted_bytes = 0;
         }
-        let must_yield = env.group.full_disks.is_depleted
-            && part.is_allowed_when_full()
-            && !part.flushes()
-            && part.control().is_none();
+        let must_yield =
+            is_depleted && part.is_allowed_when_full() && !part.flushes() && part.control().is_none();
         if !is_judged && !must_yield {
             return Ok(true);
         }

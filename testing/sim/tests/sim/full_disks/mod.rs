@@ -502,11 +502,22 @@ fn deletes_that_free_little_wait_while_the_disk_is_depleted() -> TestResult {
     delete_long_names_beside(&["s0a"])
 }
 
-/// An open bug: `journal/bugs/deletes-stop-a-full-shard.md`.
 #[test]
-#[should_panic(expected = "that no delete waits")]
-fn deletes_that_free_little_wait_while_both_followers_are_depleted() {
-    delete_long_names_beside(&["s0b", "s0c"]).unwrap();
+fn deletes_that_free_little_wait_while_both_followers_are_depleted() -> TestResult {
+    delete_long_names_beside(&["s0b", "s0c"])
+}
+
+#[test]
+fn one_depleted_follower_holds_up_deletes_only_while_the_shard_needs_it() -> TestResult {
+    let (mut cluster, name) = (TestCluster::new(settings(1))?, "k".repeat(4_000));
+    (0..120).try_for_each(|n| cluster.call("s0a", &format!("set {name}{n}-0 a")).map(drop))?;
+    fill_all(&mut cluster)?;
+    cluster.world.deplete_disk(node("s0b")?, true);
+    (0..60).try_for_each(|n| cluster.call("s0a", &format!("delete {name}{n}-0")).map(drop))?;
+    cluster.world.crash(node("s0c")?, 0);
+    cluster.run(1_100 * DELAY_US)?;
+    let refused = (60..120).find(|n| cluster.call("s0a", &format!("delete {name}{n}-0")).is_err());
+    ensure(refused > Some(60), refused)
 }
 
 fn delete_long_names_beside(depleted: &[&str]) -> TestResult {
