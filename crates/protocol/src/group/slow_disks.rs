@@ -168,6 +168,15 @@ impl Group {
         cx.send_any(to, if is_muted { Routing::NotLeader(None).into() } else { message.into() });
     }
 
+    /// See [`Status::holds_up_clients`](crate::Status::holds_up_clients).
+    pub fn holds_up_clients(&self, cx: &Context) -> bool {
+        // A request may wait in this node's reads. But none waits for a follower's store to apply or save, and all wait alike for
+        // a leader's, whichever node they come from.
+        let reading_us = self.store.reading_since_us.map_or(0, |since_us| cx.now_us - since_us);
+        // While the whole shard waits for its disks, no other node would answer sooner.
+        self.saving.wait_us(cx).max(reading_us) > STALL.us(cx) && !self.awaits_slow_disks()
+    }
+
     /// Whether the leader that it is or follows is muted.
     pub fn awaits_slow_disks(&self) -> bool {
         match &self.phase {
