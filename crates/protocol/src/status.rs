@@ -18,8 +18,8 @@ pub struct Status {
     pub stall: Option<Stall>,
     /// Whether it has had no leader that hears it for far longer than a failover takes. It cannot tell whether it is cut off or its shard is down.
     pub is_cut_off: bool,
-    /// Whether its leader has long been waiting for the disks of a majority, which are in touch.
-    pub awaits_slow_disks: bool,
+    /// Whether its disk has stalled in such a way that another node might answer its clients sooner.
+    pub holds_up_clients: bool,
     /// Whether a successor copies from it, or still needs its answers.
     pub has_successor: bool,
     /// Whether a successor is about to take its place, or has.

@@ -242,10 +242,8 @@ impl EventLoop {
     fn act_on(&mut self, status: &Status, now_us: u64) {
         self.handles.frontends.set_cut_off(status.is_cut_off);
         self.handles.shutdown.set_giving_way(status.is_draining);
-        // While the whole shard waits for its disks, no other node would answer sooner.
-        let stalls_alone = status.stall.is_some() && !status.awaits_slow_disks;
         // A node that has only just started is not cut off yet, so its clients wait out an ordinary recovery.
-        if (status.is_cut_off || stalls_alone) && now_us >= self.not_ready_us {
+        if (status.is_cut_off || status.holds_up_clients) && now_us >= self.not_ready_us {
             self.not_ready_us = now_us + NOT_READY_US;
             self.handles.frontends.on_not_ready();
         }

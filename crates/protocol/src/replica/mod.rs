@@ -518,7 +518,7 @@ impl Replica {
             waiting,
             stall: self.group.condition(&self.cx).stall(&self.cx),
             is_cut_off: self.group.detector.is_cut_off(&self.cx),
-            awaits_slow_disks: self.group.awaits_slow_disks(),
+            holds_up_clients: self.group.holds_up_clients(&self.cx),
             has_successor: self.group.handover.has_successor(),
             is_draining: self.group.handover.is_draining,
             ballot: self.group.promised(),
