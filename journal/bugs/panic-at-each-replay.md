@@ -17,11 +17,13 @@ A panic names the transaction. With `skip:` before its id in `force-apply`, noth
 
 That loses those writes if it had committed, so it stays the operator's decision. A node that skipped by itself would turn one machine's faulty memory into a wrong answer.
 A panic outside any transaction still needs a corrected program, and so does one in the replay for a peer's repair.
-By the code, a leader still runs a skipped transaction of one shard if it passes a delivered script. And an open batch is only turned back, so its delegate may send it again under a new id.
+
+The first version had four gaps, which a model then staged. A leader still ran a skipped transaction of one shard that needed no vote, and a skipped script that its delegate sent again. An open batch was only turned back, and came again under a new id. And a skipped batch saved no tokens.
+Each member of a batch is now rejected, since nothing says which is to blame.
 
 ## Test
 
-`a_committed_transaction_that_panics_at_each_replay_is_skipped` and `an_open_transaction_that_panics_at_each_leader_is_voted_down`, in `verdicts`.
+`a_committed_transaction_that_panics_at_each_replay_is_skipped` and `an_open_transaction_that_panics_at_each_leader_is_voted_down`, in `verdicts`. The simulator's `histories::skips` catch the mutants in `skips.toml`.
 
 ## Cost
 

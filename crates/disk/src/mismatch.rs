@@ -52,7 +52,7 @@ impl ForceApply {
         let Delivery { id, proposed, decision, .. } = delivery;
         self.skipped().find(|name| *name == format!("{id:?}"))?;
         tracing::error!("skipped {}; its keys here are {}", name(delivery), list_keys(part));
-        let mut applied = Applied::of(proposed.own_verdict(decision).clone());
+        let mut applied = Applied::skipped(proposed.own_verdict(decision).clone());
         applied.settle(part, proposed.window, &decision.verdicts);
         Some(applied.writes)
     }

@@ -102,6 +102,14 @@ impl<V: View> View for Progress<'_, V> {
     }
 }
 
+impl Applied {
+    /// What stands in for the run of a part that an operator has skipped. Settling it still saves its tokens.
+    pub fn skipped(verdict: Verdict) -> Self {
+        let members = if let Verdict::Batch(batch) = &verdict { batch.members.len() } else { 0 };
+        Self { member_writes: vec![Vec::new(); members], ..Self::of(verdict) }
+    }
+}
+
 /// See [`run_within`](super::run_within).
 #[inline(never)]
 pub(super) fn run_within(

@@ -131,7 +131,11 @@ impl Scheduler {
             true => self.present_window(id, env.cx),
             false => self.timekeeper.dating_token(proposed.window),
         };
-        let Some(applied) = self.run_alone(&part, window, timestamp, self.allowance(env), store, env) else {
+        let mut skipped = self.run_skipped(id, Run::Vote(timestamp), env);
+        skipped.iter_mut().for_each(|applied| applied.settle_alone(&part, window));
+        let applied =
+            skipped.or_else(|| self.run_alone(&part, window, timestamp, self.allowance(env), store, env));
+        let Some(applied) = applied else {
             self.throttle.charge_attempt(env.cx);
             return self.throttle.defer(id, None, false, env.cx);
         };

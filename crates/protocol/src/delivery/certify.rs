@@ -3,7 +3,10 @@
 //! Each run has an [allowance](Scheduler::allowance) from flow control. An open transaction that needs more is queued at the
 //! throttle, and takes the same [step](Scheduler::step) again when it is served.
 
-use skein_data::{Applied, Rejection, StepError, Timestamp, TokenWindow, Verdict, View, replay, run_within};
+use skein_data::{
+    Applied, BatchVerdict, MemberVerdict, Part, Rejection, StepError, Timestamp, TokenWindow, Verdict, View,
+    replay, run_within,
+};
 
 use super::flow::{LOGGING_FACTOR, PartCosts};
 use super::overlay::Located;
@@ -19,6 +22,26 @@ pub(super) enum Run<'a> {
     VoteAt(Timestamp, u64),
     /// For its writes, now that it is decided.
     Delivery(&'a Decision),
+}
+
+#[inline]
+pub(super) fn is_skipped(id: TxnId, env: &Env) -> bool {
+    env.cx.settings.skipped.iter().any(|name| *name == format!("{id:?}"))
+}
+
+/// A batch cannot be rejected as a whole, and nothing says which of its members is to blame.
+#[cold]
+fn rejection_of(part: &Part) -> Verdict {
+    if part.is_batch() {
+        let reject =
+            |(index, member)| MemberVerdict { index, verdict: rejection_of(&member), first_reader: None };
+        return Verdict::Batch(Box::new(BatchVerdict {
+            members: part.members().map(reject).collect(),
+            end: None,
+        }));
+    }
+    let position = part.steps.first().map_or(0, |step| step.position);
+    Verdict::No(Rejection::Failed { position, error: StepError::TooExpensive })
 }
 
 impl Scheduler {
@@ -67,16 +90,14 @@ impl Scheduler {
 
     /// What stands in for the run of a transaction that is [skipped](crate::Replica::skip).
     #[inline]
-    fn run_skipped(&self, id: TxnId, run: Run, env: &Env) -> Option<Applied> {
-        env.cx.settings.skipped.iter().find(|name| **name == format!("{id:?}"))?;
-        let Open { proposed, part, .. } = &self.open[&id];
-        let position = part.steps.first().map_or(0, |step| step.position);
-        Some(Applied::of(match run {
-            Run::Delivery(decision) => proposed.own_verdict(decision).clone(),
-            // A batch cannot be rejected as a whole.
-            _ if part.is_batch() => Verdict::Moved,
-            _ => Verdict::No(Rejection::Failed { position, error: StepError::TooExpensive }),
-        }))
+    pub(super) fn run_skipped(&self, id: TxnId, run: Run, env: &Env) -> Option<Applied> {
+        is_skipped(id, env).then(|| {
+            let Open { proposed, part, .. } = &self.open[&id];
+            Applied::skipped(match run {
+                Run::Delivery(decision) => proposed.own_verdict(decision).clone(),
+                _ => rejection_of(part),
+            })
+        })
     }
 
     /// Certifies a part that is a whole transaction, and works out its writes, unless that would cost more than `allowance`.

@@ -4,6 +4,7 @@ mod flips;
 mod hearsay;
 mod ids;
 mod lost_commits;
+mod skips;
 
 use skein_protocol::{Event, Finding, NodeId, Settings, Stored, Waiting};
 
