@@ -16,13 +16,13 @@ A forced shard sends the moves that it was told of before it answers a query abo
 
 ## Test
 
-`histories::flips::a_target_keeps_its_rows_…` catches `LostFlipIsAbandoned`. For `RefusalOvertakesNewsOfFlip` it checks that the news is sent. The test of a forced target passes even with that mutant, for a reason that was not traced, so that direction is known only from reading.
+`histories::flips::a_target_keeps_its_rows_…` catches `LostFlipIsAbandoned`. `below_level_3_a_target_hears_…` catches `RefusalOvertakesNewsOfFlip`.
 
 ## Cost
 
 One lookup for each refusal that a leader learns of, and one more message for each query at a shard that was forced.
 
-The news and the refusal are two messages. The flip is still abandoned if a broken connection loses just the first, or the forced shard's leader was not there for the command, and no gossip has brought the news either.
+The news and the refusal are two messages, so [the news could still be lost](forced-shards-news-of-a-flip-is-lost.md).
 
 ## Attempts that failed
 

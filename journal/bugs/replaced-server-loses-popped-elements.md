@@ -1,6 +1,6 @@
 # The planned replacement of a live server lost popped elements
 
-Status: open for `replace --now`, and for a successor that comes back after the old server has restarted. Otherwise fixed. Found by a model testing queues during operations. 0.2.0 has it too.
+Status: open with `--force`, for a server that comes back while the healer replaces it, and if the successor takes over in the first seconds after the old server has restarted. Otherwise fixed. Found by a model testing queues during operations. 0.2.0 has it too.
 
 ## How it showed
 
@@ -16,17 +16,27 @@ That way is gone. A replacement closes clients as a signal, a restart and the re
 
 That shared way had a gap too: a connection whose handshake ended after the last step could still start writes. It is now closed unread.
 
-The other ends are not planned. A node that is shut out by its peers, as after `replace --now`, can get no answers, and one that finds its data wrong must give none. They end at once, like a crash.
+Only a learner could tell the old server to do so, which left `replace --now`, and a promoted successor that came back after the old server had restarted. But the shard's log has a claim for each successor before that starts.
+So from level 3 a server drains for as long as an operator has claimed its place. That outlasts a restart, and ends if the claim is withdrawn. `replace --now` waits up to 10 s for a live server to finish.
+
+`--force` makes no claim, and a healer's does not count. And a server that restarts takes clients until it has applied the claim, unless its checkpoint has it.
+
+The other ends are not planned. A node that is shut out by its peers can get no answers, and one that finds its data wrong must give none. They end at once, like a crash.
 
 ## Test
 
 `a_replaced_server_answers_every_write_of_clients_that_keep_coming_back` and `a_server_takes_no_clients_while_its_promoted_successor_may_come_back` in the cluster tests, and
-`a_connection_whose_handshake_ends_while_the_last_answers_are_awaited_starts_no_write` in `skein-server`. The script in `testing/known-bugs` shows the loss with `--now`.
+`a_connection_whose_handshake_ends_while_the_last_answers_are_awaited_starts_no_write` in `skein-server`. For the claim, `so_does_one_that_is_replaced_at_once`, and the mutant `ClaimedServerKeepsItsClients`.
+`DrainingServerNeverLeads` is the mutant of its leading if no other can. The script in `testing/known-bugs` shows the loss with `--now --force`.
 
 ## Cost
 
-The old server refuses connections for its last 2 s, even if it is its shard's only replica. The successor still takes over after a fixed time, so a write that takes over 1.4 s then, as when its shard is down, stays unanswered. A stop allows 2 s.
+The old server refuses connections for its last 2 s, and from a claim on, however long its successor takes to be installed. The successor still takes over after a fixed time, so a write that takes over 1.4 s then, as when its shard is down, stays unanswered. A stop allows 2 s.
 
 ## Attempts that failed
 
-At first the ports always opened again. A model testing that killed the successor during the drain. It took over without notice when it came back, and 9 elements were lost. That can still happen below level 3, or if the old server has restarted meanwhile.
+At first the ports always opened again. A model testing that killed the successor during the drain. It took over without notice when it came back, and 9 elements were lost. That can still happen below level 3.
+
+At first a healer's claim counted too. An existing test showed a returned server closed for as long as a peer was down, though the healer puts its successor off for that long.
+
+Closing clients when the old server learns that it has been replaced was not built: its peers learn that at the same time, and shut it out. A request from the command would not have outlasted a restart.

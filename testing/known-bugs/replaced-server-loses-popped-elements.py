@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`replace --now` ends a live server without closing its clients first, so elements that they have popped are never delivered."""
+"""`replace --now --force` ends a live server without closing its clients first, so elements that they have popped are never delivered."""
 import subprocess
 import threading
 import time
@@ -30,7 +30,7 @@ def replace_once() -> None:
         workers = [threading.Thread(target=work, args=(queue,), daemon=True) for queue in taken]
         for worker in workers:
             worker.start()
-        replace = subprocess.Popen([SKEIN, "replace", "--dir", cluster.dir, "s0b", "--now"], stdout=subprocess.DEVNULL)
+        replace = subprocess.Popen([SKEIN, "replace", "--dir", cluster.dir, "s0b", "--now", "--force"], stdout=subprocess.DEVNULL)
         assert eventually(30, lambda: not is_open())
         assert replace.wait(60) == 0
         time.sleep(3)

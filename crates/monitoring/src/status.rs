@@ -99,7 +99,7 @@ pub struct NodeStatus {
     pub repaired_tables: u64,
     /// The shards that it has heard of.
     pub shards: ShardList,
-    /// Its shard is leaving, and it has sent its clients away.
+    /// It is being replaced or its shard is leaving, and it has sent its clients away.
     pub has_closed_clients: bool,
     /// The ranges of slots that it knows to have moved.
     pub moved_slots: Vec<SlotRange>,

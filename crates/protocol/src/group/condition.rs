@@ -89,8 +89,8 @@ impl Group {
             is_disk_full: self.full_disks.own,
             awaits_snapshot: self.awaiting_snapshot,
             is_leaving: self.handover.is_stopping || self.handover.is_draining,
-            stands_in: self.handover.is_draining
-                && !(self.handover.is_stopping || self.handover.has_successor() || self.is_retired(cx)),
+            stands_in: self.handover.awaits_successor()
+                && !(self.handover.is_stopping || self.is_retired(cx)),
             stalls: cx.stalls,
         }
     }

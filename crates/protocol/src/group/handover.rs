@@ -39,6 +39,10 @@ pub(crate) struct Handover {
     pub is_stopping: bool,
     /// A successor is about to take its place, or has. It should not lead either.
     pub is_draining: bool,
+    /// Its learner has been promoted.
+    is_succeeded: bool,
+    /// Its shard has an operator's open [claim](skein_data::Succession) for a later server in its place.
+    pub is_claimed: bool,
     /// Set while this server is a learner.
     copying: Option<Copying>,
     /// This process was a learner, so its predecessor may answer its recovery.
@@ -88,6 +92,11 @@ impl Handover {
     /// Whether a successor has been heard from lately.
     pub fn has_successor(&self) -> bool {
         self.successor.is_some()
+    }
+
+    /// Whether it drains for a successor that may never come.
+    pub fn awaits_successor(&self) -> bool {
+        self.is_draining && !(self.is_succeeded && self.has_successor())
     }
 
     /// Has a learner take its predecessor's place, after `drain_us`.
@@ -147,9 +156,12 @@ impl Group {
         let timeout_us = SUCCESSOR_TIMEOUT_QUORUMS * cx.timing.quorum_us;
         self.handover.successor.take_if(|successor| cx.now_us - successor.heard_us > timeout_us);
         // A promotion cannot be cancelled, and a successor that comes back takes over without notice.
-        self.handover.is_draining &= cx.settings.level >= skein_data::Level::THIRD;
-        self.handover.is_draining |=
+        let has_level = cx.settings.level >= skein_data::Level::THIRD;
+        self.handover.is_succeeded &= has_level;
+        self.handover.is_succeeded |=
             self.is_retired(cx) || self.handover.successor.is_some_and(|it| it.wants_drain);
+        // So does one that was never a learner. Only the claim tells of that, and it outlasts a restart too.
+        self.handover.is_draining = self.handover.is_succeeded || (self.handover.is_claimed && has_level);
 
         // A peer that has answered may have fallen silent, and the shard must not wait for the recovery's long timeout.
         if self.handover.retry_us.take_if(|retry_us| cx.now_us >= *retry_us).is_some()

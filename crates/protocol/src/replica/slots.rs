@@ -72,6 +72,11 @@ impl Replica {
         if !Arc::ptr_eq(&self.shard_state, self.shard_state()) {
             self.shard_state = self.shard_state().clone();
             self.cx.learn_map(&self.shard_state.roster, &self.shard_state.moved);
+            let (claim, cx) = (self.shard_state.succession.claim.as_ref(), &self.cx);
+            // A healer's is for a dead server, and is put off or withdrawn if the shard needs that back.
+            let claim = claim.filter(|it| !it.is_of_healer);
+            self.group.handover.is_claimed =
+                claim.is_some_and(|it| it.replica == cx.me.replica && it.generation > cx.settings.generation);
         }
     }
 

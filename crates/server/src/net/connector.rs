@@ -342,9 +342,17 @@ impl Connector {
     pub fn end_after_handover(self: &Arc<Self>, error: Error) {
         let connector = self.clone();
         self.runtime.spawn(async move {
-            let Self { stats, membership, shutdown, .. } = &*connector;
+            let Self { stats, membership, shutdown, learner, .. } = &*connector;
             let is_needed = || {
-                stats.loop_stats.lock().status.as_ref().is_some_and(|it| it.has_successor && it.is_draining)
+                // A learner that was cancelled may still be calling.
+                let holder = membership.config_of(membership.me).generation;
+                (holder == membership.own().generation || learner.is(holder))
+                    && stats
+                        .loop_stats
+                        .lock()
+                        .status
+                        .as_ref()
+                        .is_some_and(|it| it.has_successor && it.is_draining)
             };
             while is_needed() {
                 tokio::time::sleep(FIRST_BACKOFF).await;

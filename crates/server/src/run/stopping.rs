@@ -74,6 +74,7 @@ async fn give_way_to_successors(node: &Arc<Observer>, accepting: &mut JoinHandle
         tracing::info!("a successor is about to take over, so it closes its client ports");
         sleep(handover_time(node)).await;
         close_clients(node, accepting, GRACE_IF_REPLACED).await;
+        node.stats.has_closed_clients.store(true, Relaxed);
         _ = (&mut *accepting).await;
         let ports = loop {
             let ports = ClientPorts::bind(node.membership.own(), true);
@@ -84,7 +85,8 @@ async fn give_way_to_successors(node: &Arc<Observer>, accepting: &mut JoinHandle
             }
             sleep(Duration::from_secs(1)).await;
         };
-        tracing::info!("its successor has fallen silent, so it takes clients again");
+        tracing::info!("no successor is coming, so it takes clients again");
+        node.stats.has_closed_clients.store(false, Relaxed);
         node.frontends.stop_closing();
         *accepting = tokio::spawn(ports.serve(node.clone()));
     }

@@ -21,7 +21,7 @@ pub(crate) struct Stats {
     pub leads: AtomicBool,
     /// Opening the log and the store has taken so long that nobody is kept waiting for it.
     pub opens_slowly: AtomicBool,
-    /// Its shard is leaving, and it serves no client any more.
+    /// It is being replaced or its shard is leaving, and it serves no client any more.
     pub has_closed_clients: AtomicBool,
     /// A shard that is out of reach only from here.
     pub isolated_from: Mutex<Option<skein_data::ShardId>>,

@@ -3,6 +3,7 @@
 use skein_data::{Control, Replacement, Succession};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::shard::{Shard, TEN_SECONDS};
 
 const NODES: [&str; 3] = ["s0a", "s0b", "s0c"];
 
@@ -34,6 +35,62 @@ fn an_open_claim_gives_way_only_to_a_later_successor_in_its_place() -> TestResul
     }
     send(&mut cluster, "s0a", &claim(2, 2, 11), 200)?;
     all_have(&cluster, &claim(2, 2, 11))
+}
+
+/// For the place of `s0a`.
+fn operators_claim() -> Succession {
+    Succession {
+        version: 1,
+        claim: claim(1, 0, 10).claim.map(|it| Replacement { is_of_healer: false, ..it }),
+    }
+}
+
+fn is_draining(cluster: &TestCluster, name: &str) -> TestResult<bool> {
+    Ok(cluster.world.status(node(name)?).ok_or("it is down")?.is_draining)
+}
+
+#[test]
+fn a_server_drains_for_as_long_as_its_place_is_claimed() -> TestResult {
+    let (mut cluster, old) = (TestCluster::new(settings(1))?, node("s0a")?);
+    send(&mut cluster, "s0a", &operators_claim(), 1_000)?;
+    ensure(is_draining(&cluster, "s0a")? && !is_draining(&cluster, "s0b")?, "the wrong ones draining")?;
+    cluster.world.crash(old, 0);
+    cluster.world.start(old);
+    cluster.run(20_000 * DELAY_US)?;
+    cluster.call("s0b", "set x0 a")?;
+    ensure(is_draining(&cluster, "s0a")? && cluster.world.leader(0) != Some(old), "it back in service")?;
+    send(&mut cluster, "s0b", &Succession { version: 2, claim: None }, 1_000)?;
+    ensure(!is_draining(&cluster, "s0a")?, "it draining for nobody")
+}
+
+/// Only the old server has the write, once the leader has died.
+#[test]
+fn a_draining_server_leads_if_no_other_can_and_its_successor_is_silent() -> TestResult {
+    for has_learner in [true, false] {
+        let (mut shard, old) = (Shard::new(3)?, node("s0a")?);
+        if has_learner {
+            shard.0.world.start_learner(old);
+            shard.run(200)?;
+            shard.0.world.promote_learner(old, [0, 0]);
+            shard.run(500)?;
+            shard.0.world.crash(old, 0);
+        } else {
+            send(&mut shard.0, "s0a", &operators_claim(), 500)?;
+        }
+        shard.run(TEN_SECONDS)?;
+        let name = if has_learner { "s0z" } else { "s0a" };
+        let (leader, other) =
+            if shard.0.world.leader(0) == Some(node("s0b")?) { ("s0b", "s0c") } else { ("s0c", "s0b") };
+        for from in [leader, name] {
+            shard.0.world.cut(node(from)?, node(other)?, 300 * DELAY_US);
+        }
+        shard.write(leader)?;
+        shard.0.world.crash(node(leader)?, 0);
+        shard.run(TEN_SECONDS)?;
+        ensure(is_draining(&shard.0, name)?, "it back in service")?;
+        shard.read_the_write(other)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -164,10 +164,15 @@ fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
         Start::InPlace => claim(args, &cluster, &status, place, server),
         Start::AsLearner => Ok(()),
     };
+    let drain = |()| {
+        if start == Start::InPlace && !args.force {
+            progress::wait_for_last_answers(&cluster, &status, place);
+        }
+    };
     if LocalCluster::is_in(&args.dir) {
-        begin_here(args, place, start, &approve)?;
+        begin_here(args, place, start, &|server| approve(server).map(drain))?;
     } else {
-        begin(args, &RemoteCluster::load(&args.dir)?, place, start, &approve)?;
+        begin(args, &RemoteCluster::load(&args.dir)?, place, start, &approve).map(drain)?;
     }
     Ok(start)
 }

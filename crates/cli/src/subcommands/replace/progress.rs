@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use skein_cluster::{ClusterStatus, LearnerState, NodeId, NodeReport, RemoteCluster, Turn};
+use skein_data::Level;
 
 use super::Args;
 use super::checks::{check_peers, learner_state};
@@ -99,6 +100,22 @@ pub fn settled_status(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<
         if !is_closing || began.elapsed() > CLOSING_TIMEOUT {
             return Ok(status);
         }
+        sleep(POLL);
+    }
+}
+
+/// Lets the old server, which its shard has just agreed to replace, answer its last requests. One that cannot is not waited for long.
+pub fn wait_for_last_answers(cluster: &RemoteCluster, checked: &ClusterStatus, place: NodeId) {
+    let is_closing = |status: &ClusterStatus| {
+        let old = status.nodes().find(|old| old.id == checked.node(place).id && old.is_active());
+        let old = old.and_then(|old| old.status.as_ref());
+        old.is_some_and(|old| old.levels.active >= Level::THIRD && !old.has_closed_clients)
+    };
+    let began = Instant::now();
+    while is_closing(checked)
+        && began.elapsed() < CLOSING_TIMEOUT
+        && cluster.status(super::TIMEOUT).is_ok_and(|status| is_closing(&status))
+    {
         sleep(POLL);
     }
 }

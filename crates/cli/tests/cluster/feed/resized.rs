@@ -12,9 +12,8 @@ use crate::harness::{Cluster, eventually, ok, skein, succeeds};
 /// Shard 1 gets its first slot after a cursor, and is then recovered from a replica that has stopped before or after that.
 fn force_a_later_target(has_flip: bool) {
     let (cluster, runtime) = (Cluster::start(2), Runtime::new().unwrap());
+    let mut feed = Lines::start(&cluster);
     cluster.move_slots("8192-16383", 0);
-    let cursor = Lines::start(&cluster);
-    let mut feed = Lines::resume(&cluster, &cursor.stop());
     assert_eq!(cluster.ask("s0a", &["SET b free"]), ok());
     feed.transaction();
     let cursor: skein_client::feed::Cursor = feed.stop().parse().unwrap();
