@@ -140,6 +140,7 @@ impl Scheduler {
             return self.leave_to_vote(id);
         }
         let part = amended.as_ref().map_or(&old, |(fresh, _)| fresh);
+        self.read_for_waiters(part, store, env.cx);
         let Some(run) = self.run_unsettled(part, window, timestamp, store, env) else {
             self.throttle.charge_attempt(env.cx);
             return self.throttle.defer(id, None, false, env.cx);
