@@ -125,6 +125,16 @@ impl Op {
         }
     }
 
+    /// False if a missing key is sure to stay missing.
+    pub fn may_create(&self) -> bool {
+        match self {
+            Self::Delete | Self::Publish(_) => false,
+            Self::Expiry(op) => matches!(**op, ExpiryOp::Set { .. }),
+            Self::Collection(op) => op.writes() && !op.only_removes(),
+            _ => self.writes(),
+        }
+    }
+
     /// Whether it reads or writes its key itself.
     pub fn uses_key(&self) -> bool {
         !matches!(self, Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime)

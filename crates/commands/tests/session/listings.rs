@@ -137,3 +137,28 @@ fn keys_are_listed_however_large_their_values_are() {
         }
     }
 }
+
+#[test]
+fn a_call_that_only_a_guessed_list_has_led_to_does_not_fail_a_script() {
+    let (mut full, mut partial) = (Memory::default(), Memory { down: [1].into(), ..Memory::default() });
+    (0..2_500).for_each(|name| _ = ask(&mut full, &["SET", &format!("{name:04000}"), ""]));
+    let unless_found = |pattern| format!("if redis.call('KEYS', '{pattern}')[1] then return 1 end");
+    let many_tags = "if #redis.call('KEYS', '{a}1*') == 0 then for n = 1, 99 do redis.call('KEYS', '{' .. n .. '}*') end end return 1";
+    for memory in [&mut full, &mut partial] {
+        ask(memory, &["SET", "{a}1", "{a}"]);
+        for guesses in [None, Some(Default::default())] {
+            memory.guesses = guesses;
+            for script in [
+                &listing(&unless_found("{a}1*"), "*"),
+                "redis.call('KEYS', '{a}2*') return #redis.call('KEYS', (redis.call('GET', '{a}1') or '') .. '*')",
+                "return #redis.call('KEYS', '{a}*') + #redis.call('KEYS', '{b}*')",
+                many_tags,
+            ] {
+                assert_eq!(eval(memory, script), ":1", "{script}");
+            }
+        }
+    }
+    assert_eq!(eval(&mut full, &listing(&unless_found("?a?1"), "*")), ":1");
+    assert!(eval(&mut full, &listing(&unless_found("none"), "*")).starts_with("-ERR reply is too"));
+    assert!(eval(&mut partial, &listing(&unless_found("{a}2*"), "*")).starts_with("-REFUSED"));
+}

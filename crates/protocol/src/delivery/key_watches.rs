@@ -173,7 +173,7 @@ impl Scheduler {
         let written = steps.filter(|step| step.op.writes() && step.key.space == Space::Data);
         let (mut undelivered, mut endangered) = (BTreeSet::new(), BTreeSet::new());
         for step in written {
-            undelivered.insert(&step.key.name[..]);
+            undelivered.extend(step.op.may_create().then_some(&step.key.name[..]));
             if !matches!(step.op, Op::Set(_) | Op::Append(_) | Op::Increment(_) | Op::Add(_)) {
                 endangered.insert(&step.key.name);
             }

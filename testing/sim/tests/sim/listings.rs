@@ -1,7 +1,7 @@
 //! A leader lets a script's `KEYS` count only if no other key has matched since its search began.
 
 use skein_data::script::Listing;
-use skein_data::{Answer, Deadline, ExpiryOp, Key, Op, Output, Step, Transaction, Walk};
+use skein_data::{Answer, Deadline, End, ExpiryOp, Key, ListOp, Op, Output, Step, Transaction, Walk};
 use skein_protocol::Prepared;
 
 use crate::cluster::settings;
@@ -151,5 +151,17 @@ fn of_two_scripts_that_spoil_each_others_untested_lists_only_one_commits() {
         });
         let answers = tickets.map(|ticket| cluster.answer(ticket, 1_000).unwrap());
         assert!(answers.iter().any(|answer| matches!(answer, Answer::Stale(_))), "{apart_ms} ms apart");
+    }
+}
+
+#[test]
+fn a_write_that_cannot_create_its_key_spoils_no_list() {
+    for write in [Op::Delete, ListOp::Pop(End::First, 1).into(), ExpiryOp::Persist.into()] {
+        let mut cluster = UncheckedCluster::new(settings(2));
+        let check = watch(&mut cluster, &Key::all());
+        let ticket = submit(&mut cluster, (1, "b"), &[check]);
+        (0..12)
+            .for_each(|_| _ = submit(&mut cluster, (1, "c"), &[0, 1].map(|it| (key_on(it), write.clone()))));
+        assert_eq!(cluster.answer(ticket, 1_000), Some(Answer::Committed(Vec::new())), "{write:?}");
     }
 }
