@@ -1,6 +1,6 @@
 # A blocked `XREAD` misses an entry that is trimmed at once
 
-Status: open for several streams, for `XREADGROUP`, and through a fault or a move. Otherwise fixed at level 3.
+Status: open for an entry that comes and goes in one transaction, for a slow reader in a group or of several streams, and through a fault or a move. Otherwise fixed at level 3.
 
 ## How it showed
 
@@ -21,15 +21,29 @@ So it takes effect just before the removal. The leader confirms its leadership a
 
 On real processes the reader then got all of 54 entries, against 18 before. That costs a removal one read for each id at which readers wait, and the leader up to 32 MiB.
 
+A flush now reads the streams too, and so does a shard that decides a script last. A model testing clients found the second gap: its reader missed 19 of 20 entries.
+In a pipeline, a `FLUSHALL`, a `SET` with options, and an `XADD` whose trim would remove an entry of its own transaction now also begin a new one.
+
+## Readers that cannot be answered from the past
+
+`XREADGROUP` writes. And a result of one stream cannot say that the reader's other streams had nothing at that instant. So these must really go first.
+A part that could remove a stream's newest entry now [waits at the leader](../../crates/protocol/src/delivery/removals.rs) while a reader of that stream is awake, or about to be woken. It has no timestamp yet, so it holds no lock there.
+
+That costs the removal its readers' attempts, or up to two stall timeouts, which are 24 ms on a calm shard. A part of several shards waits for one. A leader lets parts wait for a tenth of its time at most, after a first half second.
+In the simulator, 1,500 of `XADD … MAXLEN 1` beside five readers took 13.9 s in place of 12.0 s.
+
+| Option | Why not |
+| --- | --- |
+| Entries in the hint | They would lack proof that their leader still leads. |
+| Abandon the removal in its turn | A busy stream always has a woken reader, so its `DEL` could be refused. Not built. |
+| Wait for as long as it takes | A paused node holds up a healthy shard. This is the mutant `RemovalAwaitsPausedReader`. |
+
 ## What is left
 
-- The result is only in the leader's memory, and is not made for a node that has fallen silent. To survive those faults, every waiter would have to be in the log.
-- A result of one stream cannot say that the reader's other streams had nothing at that instant.
-- `XREADGROUP` writes, and so cannot take effect in the past.
-- In a pipeline that is behind, or with `XADD … MAXLEN`, an entry can come and go in one transaction. Nor are streams read before a flush.
-
-Entries in the hint would lack proof that their leader still leads. Making the trim wait for the reader would let any paused node hold up a healthy shard.
+- **A slow reader in a group, or of several streams.** A paused node is as silent as a dead one, so the removal must go ahead without it. If the leader took the entry in its name, a consumer that has gone would get it.
+- **A failover or a move.** A result is only in the leader's memory. To survive those, every waiter would have to be in the log.
+- **Pipelined scripts, and a pipeline that is behind.** Their units share a transaction, in which the entry comes and goes.
 
 ## Tests
 
-`testing/sim/tests/sim/missed_entries.rs`, with the mutants of `missed_entries.toml`. There `a_blocked_reader_gets_a_removed_entry_from_a_new_leader` is expected to fail.
+`testing/sim/tests/sim/missed_entries.rs`, with the mutants of `missed_entries.toml`. Each open case has a test there that is expected to fail.

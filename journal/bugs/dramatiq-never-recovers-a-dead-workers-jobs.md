@@ -24,7 +24,7 @@ each leader checks that no other key has matched since the watch began. If it ca
 
 The first version answered a script that did nothing but call `KEYS` with an empty list: it had read no record, and so passed for confirmed.
 A model testing it found three more faults, which are fixed. A run on a wrong guess started a search, whose error or refusal was final. A resend searched before it asked its token. And any write dropped 17 patterns with one prefix.
-Names whose values together pass a script's limits are still too expensive, since the test that a key exists reads its record.
+So are three later ones: [large values](scripts-keys-fails-for-large-values.md), [guessed lists](script-fails-for-a-search-that-it-never-makes.md) and [idle pops](pops-of-missing-keys-spoil-a-scripts-list.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A lifetime runs before its transaction takes effect
 
-Status: open if two shards both want to vote last, and otherwise fixed. A model that listed the broken promises found it in the manual.
+Status: open for a script that one of its shards may decide last, and otherwise fixed. A model that listed the broken promises found it in the manual.
 
 ## How it showed
 
@@ -18,21 +18,25 @@ A leader [dates](../dating.md) such a part if its turn comes late: by 10 ms, two
 A shard that has voted promptly cannot know that another will get its turn late. So the leader now votes last, as it does for a counter that is being read, and the other shard's wait becomes its own.
 It does not if 0.1% of the lifetime is more than a request may wait, which spares a booking's hold of 15 minutes.
 
+If two shards want to vote last, as when both give lifetimes, neither can. Dating both would not help: a leader that hears late of the other's lock cannot tell a late turn from a slow link, so a date at the start of that span may be early,
+and one at its end [may be late](lifetime-begins-after-a-later-time.md). So from level 3 each first says only that it has its lock, with `Dating::Later`. It takes its usual step once all have said as much.
+Every span then begins after the last turn. That word is greater than all others, so a third shard that needs a date waits for what follows it.
+
 ## What is left
 
-- If two shards want to vote last, as when both give lifetimes, neither does. Dating both would not help. A leader that hears late of the other's lock cannot tell a late turn from a slow link, so a date at the start of that span may be early,
-  and one at its end [may be late](lifetime-begins-after-a-later-time.md). Trying again until the span is short would refuse every such block beside a hot key. A further round between the two might do, and was not built.
+- A script's [decider](../contended-scripts.md) needs the other shards' votes before its own turn, so they cannot wait for that.
 - No fix is possible for a failover. A new leader has the same log whether its predecessor died before the vote, or after it had delivered the transaction and shown its deadline to a reader. In the second case it must keep that deadline.
-- No fix is possible for the time after the turn. A reply that the network holds back uses up a lifetime in Redis too.
+- No fix is possible for the time after the turn. A reply that the network holds back uses up a lifetime in Redis too. Here the last message between two leaders can as well, while both hold their locks.
 
 ## Tests
 
-`testing/sim/tests/sim/early_ends.rs`, with the mutants `WaitShortensLifetime` and `OthersWaitShortensLifetime`. There `a_lifetime_does_not_run_while_another_shard_waits_that_gives_one_too` is expected to fail.
+`testing/sim/tests/sim/early_ends.rs`, with the mutants `WaitShortensLifetime`, `OthersWaitShortensLifetime` and `TwoLifetimesGoFirst`. There `a_scripts_lifetime_does_not_run_while_its_decider_waits` is expected to fail.
 
 ## Cost
 
 A transaction of several shards that is late takes three more message delays, and can be refused during those. One of a single shard takes one more.
 One in which just one of several shards gives a short lifetime takes four in place of three. If it also adds to a counter that is being read, that shard no longer votes last, so a failure can leave the counter in doubt.
+If several shards give one, it now also takes four, or seven in place of six with a date. Each of those leaders sends one more message to each other.
 
 ## Attempts that failed
 

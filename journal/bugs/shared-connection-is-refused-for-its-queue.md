@@ -35,15 +35,26 @@ With debug builds of 3 × 3 nodes on 1 ms links and an overloaded machine, `addB
 A rate limiter's 1,000 scripts gain nothing. Each reads a `PTTL`, and those of alternating shards [cannot share a round](ttls-of-several-shards-can-be-refused.md). On three shards that is about 667 rounds of three
 message delays or more, which is over 2 s on links of 1 ms. With one `{tag}` they share rounds.
 
-## Options for the rest
+## Why the rest has no fix
 
-- Steady replies, acknowledged on an open socket that is read to its end, are what a proxy shows after it has lost its client. Trusting them is what let 0.2.0's writes land late.
-- A close or a `NOSCRIPT` in place of the refusal would make a live ioredis send the command again. But other libraries then repeat the whole pipeline, or change its order.
-- A late write could land if no other client has read or written its keys since its limit, for then nobody can tell. Leaders would have to note every key that is touched, and a queue with a second worker would gain nothing. It was not built.
+1. Client A sends a burst that takes ten seconds, and reads the replies. Client B sends the same through a proxy, and closes at once. That close is lost, and the proxy takes the replies.
+2. The node gets the same packets from both, unless a reply makes A send something. So it treats both alike.
+3. No write of B may be seen to take effect after 2 s. So each of A's must take effect by then, or be refused, or land so that nobody can tell when.
+4. However fast the node is, some burst takes longer, since [some commands need a message each](ttls-of-several-shards-can-be-refused.md).
+5. Anybody can tell when these writes land. A rate limiter's deadline shows it, and so does the id of a BullMQ event. Even with false times, a worker that empties the queue after 3 s has seen that the later jobs were not there.
+   Making it wait would lock keys for as long as any burst lasts.
+
+| Option | Result |
+| --- | --- |
+| Let a late write land if no other client has touched its keys | Its best case was staged on real processes, by a connection that called itself a bulk load and had the cluster to itself. All 1,000 scripts ran, where 778 were refused otherwise. But a later `PEXPIRETIME` showed that the last had landed 8.0 s after it was sent. So the rule would have to leave out both workloads, and the leaders' part was not built. |
+| Take acknowledgments, keepalives or an open window as proof of the client | A proxy's kernel gives them all. Trusting them is what let 0.2.0's writes land late. |
+| Ask for a TLS key update | A proxy that ends TLS answers it, and most connections have no TLS. |
+| Trust a peer on the same machine | That is where a sidecar proxy runs. |
+| Make the client send a command | RESP has no request from the server. A close or a false `NOSCRIPT` makes ioredis send again, but other libraries then repeat the whole pipeline, or change its order. |
 
 ## Test
 
-`crates/commands/tests/session/merged.rs` counts the rounds. `testing/known-bugs/shared-connection-is-refused-for-its-queue.py` is expected to fail.
+`crates/commands/tests/session/merged.rs` counts the rounds. `testing/known-bugs/shared-connection-is-refused-for-its-queue.py` is expected to fail, and so is the simulator's `a_live_clients_long_burst_of_jobs_is_served`.
 
 `a_write_waits_for_as_long_as_its_client_goes_on_sending` in the simulator, with the mutant `LaterInputProvesNothing`. The worker then completed 2,000 jobs without a refusal. With `concurrency: 1000`, 64 jobs failed in one run on the overloaded machine, and none in another.
 

@@ -1,0 +1,26 @@
+# A script got the error of a `KEYS` call that it never makes
+
+Status: fixed. Found by a model testing clients. In 0.2.0 a script cannot call `KEYS`.
+
+## How it showed
+
+A script called `KEYS *` only if `KEYS {a}1*` found nothing. Although that found a key, it was always told that its reply was too large, or was refused while an unrelated shard was down. A script with patterns of two tags needed every shard too.
+
+## Cause
+
+A run takes the list of an unsearched pattern for empty, and goes on. All the patterns that it then met were searched for in one walk, whose failure was final. That walk covered all keys unless they had one slot.
+
+## Fix
+
+Patterns of up to 16 slots are searched slot by slot, with a run in between. If a search still fails, and the request has had another pattern, it begins again.
+It then searches only for a run's first missing pattern, after the shards have confirmed the reads that led there.
+
+Doing that from the start would take hundreds of walks for a script with hundreds of patterns, and was not built.
+
+## Cost
+
+A script with patterns of a few tags takes a search for each. One with several patterns that really fails searches twice.
+
+## Test
+
+`a_call_that_only_a_guessed_list_has_led_to_does_not_fail_a_script` in `crates/commands/tests/session/listings.rs`.
