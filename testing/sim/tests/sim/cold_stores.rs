@@ -104,17 +104,30 @@ fn no_seed_with_cold_stores_fails() {
     assert_eq!(skein_sim::sweep(seeds, jobs, skein_sim::run, |_| {}).failures, []);
 }
 
-/// An open bug: `journal/bugs/cold-overload-leaves-bookings-unanswered.md`.
 #[test]
-#[should_panic(expected = "it would hang up on its clients")]
-fn an_election_while_all_stores_lag_closes_no_connection() {
-    let is_cut_off = || -> TestResult<bool> {
+fn an_election_while_all_stores_lag_closes_no_connection() -> TestResult {
+    for is_killed in [false, true] {
         let mut cluster = TestCluster::new(settings(1))?;
         cluster.world.nodes().for_each(|node| cluster.world.stall(node, Device::Applier, 5_000 * DELAY_US));
         cluster.call("s0a", "set a0 old")?;
-        cluster.world.transfer_leadership(node("s0a")?);
-        cluster.run(4_000 * DELAY_US)?;
-        Ok(cluster.world.status(node("s0a")?).is_some_and(|it| it.is_cut_off || it.stall.is_some()))
-    };
-    assert!(!is_cut_off().unwrap(), "it would hang up on its clients");
+        match is_killed {
+            true => cluster.world.crash(node("s0a")?, 0),
+            false => _ = cluster.world.transfer_leadership(node("s0a")?),
+        }
+        let read = cluster.ask("s0b", "get a0")?;
+        for _ in 0..40 {
+            cluster.run(100 * DELAY_US)?;
+            let mut statuses = cluster.world.nodes().flat_map(|node| cluster.world.status(node));
+            ensure(
+                !statuses.any(|it| it.is_cut_off || it.holds_up_clients),
+                ("that it hangs up", is_killed),
+            )?;
+        }
+        ensure(cluster.world.status(node("s0b")?).is_some_and(|it| it.stall.is_some()), "no stall")?;
+        ensure(cluster.world.reply(read).is_some(), ("no answer", is_killed))?;
+        cluster.run(1_500 * DELAY_US)?;
+        let read = cluster.ask("s0b", "get a0")?;
+        expect(&mut cluster, read, Some("old"))?;
+    }
+    Ok(())
 }

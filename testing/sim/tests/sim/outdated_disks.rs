@@ -438,38 +438,73 @@ fn a_machine_that_is_reverted_with_its_memory_looks_paused_and_loses_a_write() -
     ensure(paused == reverted, (paused, reverted))
 }
 
+/// `a` starts empty with a clock that is ahead, and only `b` saves that. Its volume goes on with `c`, and then the power fails.
+fn overlook_a_fill(restarts: usize) -> TestResult<TestCluster> {
+    let (mut cluster, a, b, c) = (TestCluster::new(settings(1))?, node("s0a")?, node("s0b")?, node("s0c")?);
+    // Each start draws other numbers for the later ones.
+    for _ in 0..restarts {
+        cluster.world.crash(c, 0);
+        cluster.world.start(c);
+        cluster.run(500_000)?;
+    }
+    let volume = cluster.world.swap_disk(a, Default::default());
+    cluster.world.set_clock(a, 600_000_000);
+    cluster.world.start(a);
+    cluster.run_until("s0a", "has saved")?;
+    cluster.world.crash(c, 0);
+    cluster.run(5_000)?;
+    cluster.world.crash(b, 0);
+    cluster.world.return_disk(a, volume);
+    cluster.world.set_clock(a, 0);
+    [a, c].into_iter().for_each(|node| cluster.world.start(node));
+    cluster.run(500_000)?;
+    cluster.world.confirm_not_restored(0);
+    cluster.run(3_000_000)?;
+    cluster.call("s0a", "set x0 a")?;
+    [a, c].into_iter().for_each(|node| cluster.world.crash(node, 0));
+    cluster.lines.clear();
+    Ok(cluster)
+}
+
+/// Starts all, and returns whether one gives up its disk.
+fn is_voided_at_start(cluster: &mut TestCluster) -> TestResult<bool> {
+    cluster.world.nodes().for_each(|node| cluster.world.start(node));
+    cluster.run(3_000_000)?;
+    Ok(cluster.lines.iter().any(|line| line.text.contains("has filled another disk")))
+}
+
 /// An open bug: `journal/bugs/overlooked-fill-voids-a-sound-disk.md`.
 #[test]
 #[should_panic(expected = "a sound disk counts as lost")]
 fn a_fill_that_only_an_overlooked_peer_has_heard_of_voids_no_disk() {
-    let is_voided = |restarts| -> TestResult<bool> {
-        let (mut cluster, a, b, c) =
-            (TestCluster::new(settings(1))?, node("s0a")?, node("s0b")?, node("s0c")?);
-        // Each start draws other numbers for the later ones.
-        for _ in 0..restarts {
-            cluster.world.crash(c, 0);
-            cluster.world.start(c);
-            cluster.run(500_000)?;
-        }
-        let volume = cluster.world.swap_disk(a, Default::default());
-        cluster.world.set_clock(a, 600_000_000);
-        cluster.world.start(a);
-        cluster.run_until("s0a", "has saved")?;
-        cluster.world.crash(c, 0);
-        cluster.run(5_000)?;
-        cluster.world.crash(b, 0);
-        cluster.world.return_disk(a, volume);
-        cluster.world.set_clock(a, 0);
-        [a, c].into_iter().for_each(|node| cluster.world.start(node));
-        cluster.run(500_000)?;
-        cluster.world.confirm_not_restored(0);
-        cluster.run(3_000_000)?;
-        cluster.call("s0a", "set x0 a")?;
-        [a, c].into_iter().for_each(|node| cluster.world.crash(node, 0));
-        cluster.lines.clear();
-        [a, b, c].into_iter().for_each(|node| cluster.world.start(node));
-        cluster.run(3_000_000)?;
-        Ok(cluster.lines.iter().any(|line| line.text.contains("has filled another disk")))
-    };
+    let is_voided = |restarts| is_voided_at_start(&mut overlook_a_fill(restarts)?);
     assert!(!(0..8).any(|restarts| is_voided(restarts).unwrap()), "a sound disk counts as lost");
+}
+
+/// The manual's ways out: a confirmation, or an unsafe recovery if the write's other copy is lost too.
+#[test]
+fn an_operator_ends_the_wait_for_such_a_disk_and_loses_nothing() -> TestResult {
+    for is_c_lost in [false, true] {
+        let mut voided = 0;
+        for restarts in 0..8 {
+            let mut cluster = overlook_a_fill(restarts)?;
+            if is_c_lost {
+                cluster.world.truncate_log(node("s0c")?, 0);
+            }
+            voided += usize::from(is_voided_at_start(&mut cluster)?);
+            match is_c_lost {
+                true => cluster.world.unsafe_recover(0, Default::default()),
+                false => cluster.world.confirm_not_restored(0),
+            }
+            cluster.run(3_000_000)?;
+            let found = cluster.call("s0b", "get x0")?;
+            ensure(found == [skein_data::Output::String("a".into())], (is_c_lost, restarts, found))?;
+            ensure(
+                cluster.world.status(node("s0a")?).is_some_and(|it| it.complete),
+                "a disk that stays lost",
+            )?;
+        }
+        ensure(voided > 0, "that no disk is given up")?;
+    }
+    Ok(())
 }
