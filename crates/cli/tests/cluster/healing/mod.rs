@@ -1,6 +1,6 @@
 //! `skein heal` on a cluster of this machine. [`spares`] has deployments.
 
-mod spares;
+pub mod spares;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
