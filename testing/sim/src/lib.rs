@@ -39,6 +39,7 @@ pub use check::{Invariant, Violation};
 pub use coverage::Coverage;
 pub use disk::Disk;
 pub use expected::ExpectedFailures;
+pub use liveness::settled::check_settled;
 pub use load::{Family, Report};
 pub use nemesis::{eval, seed_with_moves, seed_with_resizing};
 pub use run::{

@@ -17,7 +17,7 @@ pub(crate) fn check_answered(world: &World) -> CheckResult {
 }
 
 /// Every shard has a leader, nothing is open, and every replica has applied every decision that concerns it.
-pub(crate) fn check_settled(world: &World) -> CheckResult {
+pub fn check_settled(world: &World) -> CheckResult {
     let checkers = &world.checkers;
     for node in world.nodes() {
         ensure!(

@@ -445,11 +445,6 @@ impl World {
         serializability::check(&self.checkers.history, &self.checkers.verdicts)
     }
 
-    /// Checks that nothing is open, and that every replica has applied each decision that concerns it.
-    pub fn check_settled(&self) -> CheckResult {
-        crate::liveness::settled::check_settled(self)
-    }
-
     fn schedule(&mut self, after_us: u64, node: NodeId, what: Local) {
         let process_id = self.machine(node).process_id;
         self.event_queue.add(self.now_us + after_us, Event::Local { node, process_id, what });

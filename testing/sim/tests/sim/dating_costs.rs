@@ -318,7 +318,7 @@ fn a_script_that_does_so_gets_an_error() -> TestResult {
     cluster.run(2 * SECOND_US)?;
     let reply = cluster.world.reply(script);
     ensure(matches!(reply, Some(Ok(skein_data::Answer::ScriptFailed(_)))), reply)?;
-    Ok(cluster.world.check_settled()?)
+    Ok(skein_sim::check_settled(&cluster.world)?)
 }
 
 /// The first request finds its node without any reading of the shards' times.
