@@ -63,6 +63,8 @@ pub struct Reach {
     pub checked: Index,
     /// The log once had this block.
     pub committed: Index,
+    /// It has read up to this block, and the log cannot have ended there, even if the shard has been removed.
+    pub goes_on_after: Option<Index>,
 }
 
 /// The state of one reader.
@@ -150,6 +152,12 @@ impl Shard {
         }
     }
 
+    /// A shard is removed only once it has no slots, and has resolved all that it took part in.
+    fn may_end_with(&self, last: &Stretch) -> bool {
+        let latest = self.pending.keys().next_back().map_or(self.needed_for, |&it| it.max(self.needed_for));
+        !last.has_slots && last.resolved >= latest.counter.max(self.want.above)
+    }
+
     /// Whether it has no change after `position`, unless a later flip gives it slots.
     fn is_spent(&self, position: Timestamp) -> bool {
         self.last.is_some_and(|last| {
@@ -208,6 +216,7 @@ impl Merge {
         let reach = |shard: &Shard| Reach {
             checked: shard.lineage.end,
             committed: shard.seen.index.max(shard.block.unwrap_or_default().index),
+            goes_on_after: shard.last.filter(|last| !shard.may_end_with(last)).map(|last| last.to.index),
         };
         self.shards.get(&id).map(reach).unwrap_or_default()
     }

@@ -237,7 +237,7 @@ impl Poller {
     async fn fetch(
         &mut self,
         want @ Want { above, after }: Want,
-        Reach { checked, committed }: Reach,
+        Reach { checked, committed, goes_on_after }: Reach,
         Answer { lineage, frames }: &mut Answer,
     ) -> Result<(), Miss> {
         let Shared { name, position, latest, .. } = &*self.shared;
@@ -261,7 +261,12 @@ impl Poller {
         let (earlier, heard) = self.last;
         // A replica that falls behind shows in the shard's time, which passes more slowly in its frames.
         let keeps_up = || 2 * u128::from(last.now_ms.abs_diff(earlier.now_ms)) >= heard.elapsed().as_millis();
-        let is_over = !last.has_slots && self.shared.nodes.directory().is_removed(self.replicas.shard);
+        let is_removed = self.shared.nodes.directory().is_removed(self.replicas.shard);
+        // An heir may have got only the start of the log.
+        if is_removed && want.is_past(last.to) && Some(last.to.index) <= goes_on_after {
+            return Err(Miss::Gap);
+        }
+        let is_over = !last.has_slots && is_removed;
         if is_over || (!want.is_past(last.to) && (body.len() as u64 >= ENOUGH_BYTES || keeps_up())) {
             (self.last, self.trouble, self.replicas.failures) = ((last, Instant::now()), None, 0);
         } else if heard.elapsed() > STALLED_AFTER {

@@ -74,8 +74,11 @@ impl ChangeLog {
             return Some(log.clone());
         }
         let log = Arc::new(Self::open(self.folder_of(shard)));
-        let (number, bytes) = log.state.lock().segments.back().map(|last| (last.number, last.bytes))?;
-        let last = log.find_frames(number, bytes);
+        let origin = log.state.lock().segments.back()?.first.origin;
+        // A command that was interrupted may have given early files last.
+        let files = Vec::from_iter(log.state.lock().segments.iter().map(|it| (it.number, it.bytes)));
+        let ends = files.into_iter().filter_map(|(number, bytes)| log.find_frames(number, bytes));
+        let last = ends.filter(|end| end.origin == origin).max_by_key(|end| end.to.index);
         log.state.lock().reached = last;
         Some(self.inherited.lock().get_mut(&shard)?.log.insert(log).clone())
     }

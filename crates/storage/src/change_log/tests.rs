@@ -95,6 +95,16 @@ fn inherited_files_may_overlap_in_any_order() {
 }
 
 #[test]
+fn an_inherited_log_ends_with_its_furthest_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let heir = ChangeLog::open(folder.path().into());
+    for (number, index) in (0..).zip([1, 2, 1]) {
+        heir.inherit(7, number, &Head::encode(block(index), &[])).unwrap();
+    }
+    assert_eq!(heir.inherited(7).unwrap().reached().map(|last| last.to.index), Some(2));
+}
+
+#[test]
 fn a_write_that_fails_is_a_gap() {
     let disk = Disk::new("/changes", 0);
     disk.mount();

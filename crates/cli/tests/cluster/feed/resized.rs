@@ -1,5 +1,8 @@
 //! Cursors from before shards were added or removed.
 
+use std::collections::BTreeSet;
+use std::fs;
+
 use serde_json::json;
 use skein_client::feed::Source;
 use skein_cluster::{ClusterStatus, Fault, RemoteCluster, Spec};
@@ -7,7 +10,7 @@ use skein_data::{RosterChange, slot_of};
 use tokio::runtime::Runtime;
 
 use super::{Lines, set};
-use crate::harness::{Cluster, eventually, ok, skein, succeeds};
+use crate::harness::{Cluster, eventually, fails_saying, ok, skein, succeeds};
 
 /// Shard 1 gets its first slot after a cursor, and is then recovered from a replica that has stopped before or after that.
 fn force_a_later_target(has_flip: bool) {
@@ -86,6 +89,34 @@ fn a_cursor_outlasts_removals_that_overlap() {
             remote.resize(&RosterChange::Remove(slow)).unwrap();
         });
     }
+}
+
+/// Leaves a node only the head of shard 1's log, as if it had crashed while that was handed over.
+fn cut_inherited_log(cluster: &Cluster, id: &str) {
+    cluster.fault(Fault::Stop, id);
+    let files = cluster.local.data_dir(id).join("changes/inherited/1").read_dir().unwrap();
+    let mut files = BTreeSet::from_iter(files.map(|file| file.unwrap().path()));
+    let first = files.pop_first().unwrap();
+    let frames = fs::read(&first).unwrap();
+    fs::write(first, &frames[..1 + usize::from(frames[0]) + size_of::<u64>()]).unwrap();
+    files.into_iter().try_for_each(fs::remove_file).unwrap();
+    cluster.fault(Fault::Restart, id);
+}
+
+#[test]
+fn an_heir_with_only_the_start_of_a_log_counts_as_a_gap() {
+    let cluster = Cluster::start(2);
+    cluster.move_slots("8192-16383", 0);
+    let (cursor, key) = (Lines::start(&cluster).stop(), cluster.key(1, "seat"));
+    cluster.move_slots("8192-16383", 1);
+    assert_eq!(cluster.ask("s0a", &[format!("SET {key} ann")]), ok());
+    succeeds(&mut skein(cluster.local.dir(), "remove-shard 1"));
+    // A reader asks the last replica first.
+    cut_inherited_log(&cluster, "s0c");
+    cluster.wait_until(|status| status.shards[0].nodes.iter().all(|node| node.is_active()));
+    assert_eq!(Lines::resume(&cluster, &cursor).transaction(), json!([set(&key, "ann")]));
+    ["s0a", "s0b"].into_iter().for_each(|id| cut_inherited_log(&cluster, id));
+    fails_saying(&mut super::from(&cluster, &cursor), "shard 1 no longer has all changes");
 }
 
 #[test]
