@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use skein_cluster::balance::Transfer;
-use skein_cluster::{ClusterStatus, Error, MoveOrder, MoveReport, NodeStatus, RemoteCluster, ShardStatus};
+use skein_cluster::{
+    ClusterStatus, Error, MoveOrder, MoveReport, NodeReport, NodeStatus, RemoteCluster, ShardStatus,
+};
 use skein_data::{MoveId, SLOTS, ShardId};
 
 use crate::options::TargetArgs;
@@ -19,6 +21,12 @@ const PAUSE: Duration = Duration::from_millis(50);
 
 /// Most orders end within a few seconds. After this long it looks whether the source has another leader.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// It goes on listening for the report meanwhile, since one large slot can take any time.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+/// A report may come this much later than a status shows its slots to have moved.
+const LAST_REPORTS: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -142,6 +150,7 @@ pub fn carry_out(cluster: &mut RemoteCluster, mut plan: Vec<Transfer>, pace: Pac
 fn transfer(cluster: &Followed, slots: &RangeInclusive<u16>, to: ShardId, pace: Pace) -> anyhow::Result<u64> {
     let whole = MoveOrder { first: *slots.start(), last: *slots.end(), to, bytes_per_s: pace.rate };
     let (mut advanced_at, mut last_seen, mut bytes) = (Instant::now(), None, 0);
+    let mut late = Vec::new();
     loop {
         let status = cluster.status()?;
         let target = status.shards.get(to.into()).filter(|shard| !shard.is_leaving);
@@ -150,9 +159,9 @@ fn transfer(cluster: &Followed, slots: &RangeInclusive<u16>, to: ShardId, pace: 
         let next = next_order(&status, whole);
         let outcome = match next {
             Some((source, order)) => {
-                give(&cluster.at_start, source, order).map(|report| bytes += report.bytes)
+                give(&cluster.at_start, source, order, &mut late).map(|report| bytes += report.bytes)
             }
-            None if target.is_serving() => return Ok(bytes),
+            None if target.is_serving() => return Ok(bytes + bytes_in(&late)),
             // Without it, nobody may know that the slots have since gone elsewhere.
             None => Err(Failure::Passing(format!("shard {to} is unavailable"))),
         };
@@ -196,10 +205,38 @@ fn move_at(source: &ShardStatus, to: ShardId) -> Option<MoveId> {
     (moving.handover.to == to && !moving.is_sealed).then_some(moving.id).filter(|_| source.is_serving())
 }
 
-fn give(cluster: &RemoteCluster, source: &ShardStatus, order: MoveOrder) -> Result<MoveReport, Failure> {
+type Reply = mpsc::Receiver<Result<MoveReport, Failure>>;
+
+fn bytes_in(late: &[Reply]) -> u64 {
+    let deadline = Instant::now() + LAST_REPORTS;
+    let report = |reply: &Reply| reply.recv_timeout(deadline - Instant::now()).ok()?.ok();
+    late.iter().filter_map(report).map(|report| report.bytes).sum()
+}
+
+/// The reply to an order that takes long is added to `late`.
+fn give(
+    cluster: &RemoteCluster,
+    source: &ShardStatus,
+    order: MoveOrder,
+    late: &mut Vec<Reply>,
+) -> Result<MoveReport, Failure> {
     let from = source.id;
     let leader = source.leader().ok_or_else(|| Failure::Passing(format!("shard {from} has no leader")))?;
-    let report = cluster.move_slots(leader, order, ORDER_TIMEOUT).map_err(|error| match error {
+    let ((sender, reply), cluster, leader) = (mpsc::channel(), cluster.clone(), leader.clone());
+    std::thread::spawn(move || sender.send(send_order(&cluster, from, &leader, order)).ok());
+    reply.recv_timeout(ORDER_TIMEOUT).unwrap_or_else(|_| {
+        late.push(reply);
+        Err(Failure::Passing(format!("the leader of shard {from} does not answer")))
+    })
+}
+
+fn send_order(
+    cluster: &RemoteCluster,
+    from: ShardId,
+    leader: &NodeReport,
+    order: MoveOrder,
+) -> Result<MoveReport, Failure> {
+    let report = cluster.move_slots(leader, order, REPORT_TIMEOUT).map_err(|error| match error {
         Error::Unavailable { reason, .. } => Failure::Passing(reason),
         Error::Unreachable { .. } => Failure::Passing(error.to_string()),
         Error::Refused { reason, .. } => Failure::Lasting(reason),

@@ -180,6 +180,21 @@ fn below_level_3_a_server_takes_clients_again_if_its_successor_dies() {
 }
 
 #[test]
+fn a_replacement_ends_with_an_error_if_its_shard_is_removed() {
+    let mut cluster = Cluster::start(2);
+    let learner = cluster.add_learner("s1b");
+    cluster.fault(Fault::Cut, &learner);
+    let is_stuck =
+        |it: &NodeReport| it.status.as_ref().is_some_and(|it| it.learner == Some(LearnerState::NoAnswer));
+    cluster.wait_until(|status| status.shards[1].learners.iter().any(is_stuck));
+    let mut replace = skein(cluster.local.dir(), "replace s1b");
+    let replace = std::thread::spawn(move || replace.output().unwrap());
+    succeeds(&mut skein(cluster.local.dir(), "remove-shard 1"));
+    let output = replace.join().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{}", printed(&output));
+}
+
+#[test]
 fn a_replacement_can_be_cancelled_until_the_learner_is_promoted() {
     let mut cluster = Cluster::start(1);
     let dir = &cluster.local.dir().to_owned();

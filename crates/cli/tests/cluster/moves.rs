@@ -209,6 +209,18 @@ fn every_promise_holds_while_slots_move_and_leaders_die() {
 }
 
 #[test]
+fn a_slot_that_takes_long_is_reported() {
+    let cluster = Cluster::start_like(skein_cluster::Spec { replicas: Some(1), ..Default::default() }, 2);
+    let value = "x".repeat(100_000);
+    (0..130).for_each(|number| assert_eq!(cluster.ask("s0a", &[format!("SET {{b}}{number} {value}")]), ok()));
+    let said = succeeds(&mut skein(
+        cluster.local.dir(),
+        &format!("move --slots {} --to 1 --rate 1MB", slot_of(b"b")),
+    ));
+    assert!(said.contains("Copied 12."), "{said}");
+}
+
+#[test]
 fn wrong_arguments_change_nothing() {
     let cluster = Cluster::start(2);
     let before = cluster.slots();

@@ -114,6 +114,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
 }
 
+/// The folder as it is now. Another command may have removed the shard.
+fn load(args: &Args, place: NodeId) -> anyhow::Result<RemoteCluster> {
+    let cluster = RemoteCluster::load(&args.dir)?;
+    ensure!(cluster.config.nodes().any(|(at, _)| at == place), "shard {} has been removed", place.shard);
+    Ok(cluster)
+}
+
+/// A status that has `place`.
+fn status_of(cluster: &RemoteCluster, place: NodeId, timeout: Duration) -> anyhow::Result<ClusterStatus> {
+    let status = cluster.status(timeout)?;
+    ensure!(status.shards.get(place.shard.into()).is_some(), "shard {} has been removed", place.shard);
+    Ok(status)
+}
+
 /// Waits until no other command changes the shard in this folder, and keeps the others waiting until the file is dropped.
 /// Commands in other copies of the folder are kept apart by the shard's [`Turn`].
 fn lock_folder(dir: &Path, place: NodeId) -> anyhow::Result<File> {
@@ -147,7 +161,7 @@ fn check_not_replaced(config: &Config, id: &str) -> anyhow::Result<()> {
 /// Adds a successor for the node at `place`, and returns how it begins.
 fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
     let _lock = lock_folder(&args.dir, place)?;
-    let cluster = RemoteCluster::load(&args.dir)?;
+    let cluster = load(args, place)?;
     check_not_replaced(&cluster.config, &args.node)?;
     let status = progress::settled_status(&cluster, place)?;
     if !args.force && cluster.config.replicas() > 1 {
@@ -172,7 +186,7 @@ fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
     if LocalCluster::is_in(&args.dir) {
         begin_here(args, place, start, &|server| approve(server).map(drain))?;
     } else {
-        begin(args, &RemoteCluster::load(&args.dir)?, place, start, &approve).map(drain)?;
+        begin(args, &load(args, place)?, place, start, &approve).map(drain)?;
     }
     Ok(start)
 }
@@ -278,7 +292,7 @@ fn zone_of(host: &str, args: &Args, config: &Config, place: NodeId) -> anyhow::R
 
 /// Waits for the learner of the node at `place`, and promotes it.
 fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
-    let cluster = RemoteCluster::load(&args.dir)?;
+    let cluster = load(args, place)?;
     let old = &cluster.config.node(place).id;
     let learner =
         cluster.config.learner(place).context("another command has promoted or cancelled the learner")?;
@@ -299,7 +313,7 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
         save_changes(&cluster, place);
     }
     let _lock = lock_folder(&args.dir, place)?;
-    let cluster = RemoteCluster::load(&args.dir)?;
+    let cluster = load(args, place)?;
     let turn = Turn::new(&cluster, place);
     progress::wait_for_turn(&turn, place);
     if !args.force && cluster.config.learner(place).is_some() {
@@ -333,13 +347,13 @@ fn start_if_local(dir: &Path, id: &str) -> anyhow::Result<()> {
 
 /// Sees a successor that the folder has promoted into its place.
 fn take_over(args: &Args, place: NodeId, turn: &Turn) -> anyhow::Result<()> {
-    progress::take_over(&RemoteCluster::load(&args.dir)?, place, turn)?;
+    progress::take_over(&load(args, place)?, place, turn)?;
     skein_cluster::retire_predecessors(&args.dir, &[place])?;
-    hand_down_changes(&RemoteCluster::load(&args.dir)?, place);
+    hand_down_changes(&load(args, place)?, place);
     if !LocalCluster::is_in(&args.dir) {
         // Other shards may have changed since the folder was checked.
-        let cluster = RemoteCluster::load(&args.dir)?;
-        if let Some(told) = running_config(&cluster, &cluster.status(TIMEOUT)?, place)? {
+        let cluster = load(args, place)?;
+        if let Some(told) = running_config(&cluster, &status_of(&cluster, place, TIMEOUT)?, place)? {
             skein_cluster::record_successors(&args.dir, &told)?;
         }
         say!(

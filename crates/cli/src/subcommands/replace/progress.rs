@@ -8,8 +8,8 @@ use bytesize::ByteSize;
 use skein_cluster::{ClusterStatus, LearnerState, NodeId, NodeReport, RemoteCluster, Turn};
 use skein_data::Level;
 
-use super::Args;
 use super::checks::{check_peers, learner_state};
+use super::{Args, load, status_of};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -58,7 +58,7 @@ impl Progress {
 pub fn copy(args: &Args, place: NodeId, id: &str) -> anyhow::Result<()> {
     let (mut progress, mut old_was_up) = (Progress::new(), Instant::now());
     loop {
-        let status = RemoteCluster::load(&args.dir)?.status(ClusterStatus::TIMEOUT)?;
+        let status = status_of(&load(args, place)?, place, ClusterStatus::TIMEOUT)?;
         let (shard, old) = (&status.shards[usize::from(place.shard)], status.node(place));
         let learner = shard.learners.iter().find(|learner| learner.id == id);
         let learner = learner.with_context(|| format!("another command has promoted or cancelled {id}"))?;
@@ -92,7 +92,7 @@ pub fn copy(args: &Args, place: NodeId, id: &str) -> anyhow::Result<()> {
 pub fn settled_status(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<ClusterStatus> {
     let began = Instant::now();
     loop {
-        let status = cluster.status(super::TIMEOUT)?;
+        let status = status_of(cluster, place, super::TIMEOUT)?;
         let claimed = status.shards[usize::from(place.shard)].claimed();
         let is_closing = claimed.is_some_and(|(at, new)| {
             status.node(at).is_active() && cluster.config.node(at).generation >= new.generation
@@ -139,7 +139,7 @@ pub fn take_over(cluster: &RemoteCluster, place: NodeId, turn: &Turn) -> anyhow:
         }
         // This is repeated, because a learner that restarts forgets it. A failure shows in the status.
         cluster.notify_promotion(cluster.config.node(place)).ok();
-        let status = cluster.status(ClusterStatus::TIMEOUT)?;
+        let status = status_of(cluster, place, ClusterStatus::TIMEOUT)?;
         let successor = status.node(place);
         if successor.is_active() {
             say!(
