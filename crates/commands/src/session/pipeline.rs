@@ -252,14 +252,7 @@ impl Pipeline {
                             if entry.was_refused {
                                 self.probation.on_started(plan, node);
                             }
-                            let may_block = plan.waiting.is_some();
-                            let request =
-                                if may_block { self.start_blocking(node) } else { Some(self.start(node)) };
-                            let Some(request) = request else { continue };
-                            self.queue.iter_mut().take(self.running).for_each(|entry| entry.read_time(node));
-                            if self.queue.iter().take(self.running).any(Entry::is_watch) {
-                                self.watch_sent_us = node.monotonic_us();
-                            }
+                            let Some(request) = self.start_plan(node) else { continue };
                             return Some(request);
                         }
                     }
@@ -279,6 +272,16 @@ impl Pipeline {
             self.pop();
         }
         None
+    }
+
+    /// Starts the plan at the front. `None` if it goes on as a [`Blocked`] command.
+    fn start_plan(&mut self, node: &dyn NodeInfo) -> Option<Request> {
+        let request = if self.queue[0].may_block() { self.start_blocking(node)? } else { self.start(node) };
+        self.queue.iter_mut().take(self.running).for_each(|entry| entry.read_time(node));
+        if self.queue.iter().take(self.running).any(Entry::is_watch) {
+            self.watch_sent_us = node.monotonic_us();
+        }
+        Some(request)
     }
 
     /// The blocked command's next request. If it has none, it is answered.
