@@ -118,3 +118,47 @@ fn a_resend_gets_its_saved_answer_without_a_search() {
         memory.down.insert(0);
     }
 }
+
+#[test]
+fn keys_are_listed_however_large_their_values_are() {
+    for guesses in [None, Some(Default::default())] {
+        let (memory, value) = (&mut Memory { guesses, ..Memory::default() }, "v".repeat(1 << 20));
+        (10..90).for_each(|name| _ = ask(memory, &["SET", &format!("k{name}"), &value]));
+        let count =
+            |first| format!("{first} local all = redis.call('KEYS', 'k*') return {{ok = #all .. all[1]}}");
+        for (first, reply) in [
+            ("", "+80k10"),
+            ("redis.call('DEL', 'k10')", "+79k11"),
+            ("redis.call('SET', 'k0', 1) redis.call('SET', 'k11', 1)", "+80k0"),
+            ("for n = 10, 89 do redis.call('KEYS', 'k' .. n) end", "+80k0"),
+            ("redis.call('KEYS', '*') redis.call('FLUSHALL') redis.call('SET', 'k20', 1)", "+1k20"),
+        ] {
+            assert_eq!(eval(memory, &count(first)), reply, "{first}");
+        }
+    }
+}
+
+#[test]
+fn a_call_that_only_a_guessed_list_has_led_to_does_not_fail_a_script() {
+    let (mut full, mut partial) = (Memory::default(), Memory { down: [1].into(), ..Memory::default() });
+    (0..2_500).for_each(|name| _ = ask(&mut full, &["SET", &format!("{name:04000}"), ""]));
+    let unless_found = |pattern| format!("if redis.call('KEYS', '{pattern}')[1] then return 1 end");
+    let many_tags = "if #redis.call('KEYS', '{a}1*') == 0 then for n = 1, 99 do redis.call('KEYS', '{' .. n .. '}*') end end return 1";
+    for memory in [&mut full, &mut partial] {
+        ask(memory, &["SET", "{a}1", "{a}"]);
+        for guesses in [None, Some(Default::default())] {
+            memory.guesses = guesses;
+            for script in [
+                &listing(&unless_found("{a}1*"), "*"),
+                "redis.call('KEYS', '{a}2*') return #redis.call('KEYS', (redis.call('GET', '{a}1') or '') .. '*')",
+                "return #redis.call('KEYS', '{a}*') + #redis.call('KEYS', '{b}*')",
+                many_tags,
+            ] {
+                assert_eq!(eval(memory, script), ":1", "{script}");
+            }
+        }
+    }
+    assert_eq!(eval(&mut full, &listing(&unless_found("?a?1"), "*")), ":1");
+    assert!(eval(&mut full, &listing(&unless_found("none"), "*")).starts_with("-ERR reply is too"));
+    assert!(eval(&mut partial, &listing(&unless_found("{a}2*"), "*")).starts_with("-REFUSED"));
+}

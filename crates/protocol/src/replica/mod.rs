@@ -258,10 +258,12 @@ impl Replica {
     }
 
     /// An [`Effect::Walk`] has found this.
-    pub fn handle_walked(&mut self, chunk: &ScanChunk, walked: WalkResult) {
+    pub fn handle_walked(&mut self, chunk: &ScanChunk, mut walked: WalkResult) {
         if self.may_have_dropped(chunk) {
             return;
         }
+        let deadlines_ms = std::mem::take(&mut walked.deadlines_ms);
+        self.scheduler.iter_mut().for_each(|it| it.watch_deadlines(&walked, &deadlines_ms, &mut self.cx));
         let closing = self.scheduler.as_ref().map_or(u16::MAX, Scheduler::closed_shards);
         let walked = WalkResult { closed_shards: closing.max(self.slot_map().roster().closed()), ..walked };
         let id = chunk.id;
@@ -518,7 +520,7 @@ impl Replica {
             waiting,
             stall: self.group.condition(&self.cx).stall(&self.cx),
             is_cut_off: self.group.detector.is_cut_off(&self.cx),
-            awaits_slow_disks: self.group.awaits_slow_disks(),
+            holds_up_clients: self.group.holds_up_clients(&self.cx),
             has_successor: self.group.handover.has_successor(),
             is_draining: self.group.handover.is_draining,
             ballot: self.group.promised(),

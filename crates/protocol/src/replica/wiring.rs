@@ -125,6 +125,7 @@ impl Replica {
         match health {
             Health::DiskFull => self.group.full_disks.on_disk_full(from, cx),
             Health::HasSlack => self.group.full_disks.on_slack(from, cx),
+            Health::Depleted(is_depleted) => self.group.full_disks.on_depleted(from, is_depleted),
             Health::SmallMargin(bytes) => self.group.full_disks.on_small_margin(from, bytes, cx),
             Health::PassedOn(complaint, tail, complainant) if self.scheduler.is_some() => {
                 self.group.on_complaint(from, complaint, tail, complainant, cx)
@@ -161,7 +162,7 @@ impl Replica {
                 self.directory.hear(from);
                 self.waiters.on_ready(waiters, cx);
             }
-            Notice::Outdated(id) => self.delegate.on_outdated(id, cx),
+            Notice::Outdated(id) => self.delegate.on_outdated(id, from.shard, cx),
             Notice::Moved(id, hints) => self.delegate.on_moved(id, &hints, cx),
             Notice::Contended(id, contention) => {
                 self.directory.hear(from);

@@ -144,6 +144,18 @@ impl Genuineness {
         self.attempts.insert(id, self.attempt(id.delegate, &keys_of(transaction)));
     }
 
+    /// From now on the request concerns only this one of its keys, so its other shards may hear of no further attempt.
+    pub fn on_failing(&mut self, ticket: Ticket, key: &Key) -> CheckResult {
+        let keys = &mut self.requests[ticket as usize].1;
+        keys.retain(|it| it.name == key.name);
+        ensure!(
+            !keys.is_empty(),
+            Invariant::Genuineness,
+            "#{ticket} fails at {key:?}, which it does not use"
+        );
+        Ok(())
+    }
+
     pub fn on_multicast(&mut self, id: TxnId, ticket: Ticket) {
         let (participants, keys) = &self.requests[ticket as usize];
         self.attempts.insert(id, self.attempt(participants.delegate, keys));
@@ -259,6 +271,7 @@ fn named_in(message: &Message) -> &[TxnId] {
         | Message::Notice(Notice::LargeReply(id, _) | Notice::Contended(id, _) | Notice::Moved(id, _)) => id,
         Message::Request(Request::Part { id, .. } | Request::Read(id, _)) => id,
         Message::Request(Request::QueryStatus(id) | Request::TooOld(id) | Request::Arriving(id)) => id,
+        Message::Request(Request::AskMoves(id) | Request::Moves(id, _)) => id,
         Message::Request(Request::KeepKeys(id, _)) | Message::Notice(Notice::Released(id)) => id,
         Message::Request(Request::AskEnded(ids) | Request::Ended(ids)) => return ids,
         _ => return &[],

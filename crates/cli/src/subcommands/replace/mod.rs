@@ -17,7 +17,7 @@ use self::checks::{
     check_before_resuming, check_not_promoted, check_other_successors, check_peers, check_zone,
     learner_state, running_config, update_folder,
 };
-use super::feed::with_source;
+use super::feed::{hand_down, with_source};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -164,10 +164,15 @@ fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
         Start::InPlace => claim(args, &cluster, &status, place, server),
         Start::AsLearner => Ok(()),
     };
+    let drain = |()| {
+        if start == Start::InPlace && !args.force {
+            progress::wait_for_last_answers(&cluster, &status, place);
+        }
+    };
     if LocalCluster::is_in(&args.dir) {
-        begin_here(args, place, start, &approve)?;
+        begin_here(args, place, start, &|server| approve(server).map(drain))?;
     } else {
-        begin(args, &RemoteCluster::load(&args.dir)?, place, start, &approve)?;
+        begin(args, &RemoteCluster::load(&args.dir)?, place, start, &approve).map(drain)?;
     }
     Ok(start)
 }
@@ -357,10 +362,8 @@ fn save_changes(cluster: &RemoteCluster, place: NodeId) {
 
 /// The replacement stands even if this fails, and the peers still have those changes.
 fn hand_down_changes(cluster: &RemoteCluster, place: NodeId) {
-    let NodeConfig { id, http, .. } = cluster.config.node(place);
-    if let Err(error) =
-        with_source(cluster, async |source| Ok(source.hand_down(place.shard, &http.to_string()).await?))
-    {
+    let id = &cluster.config.node(place).id;
+    if let Err(error) = hand_down(cluster, place) {
         say_err!(
             "warning: {id} lacks the recent changes for feeds and backups, so run the command again: {error:#}\n"
         );
