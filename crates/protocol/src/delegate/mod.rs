@@ -105,6 +105,7 @@ pub(crate) struct Delegate {
 struct Job {
     requester: Requester,
     parts: SmallVec<[(ShardId, Arc<PreparedPart>); 2]>,
+    unit_starts: Option<Arc<[u32]>>,
     writes: bool,
     /// If it has a [`TimeLimit`], the monotonic time from which that counts.
     taken_up_us: Option<u64>,
@@ -193,6 +194,7 @@ impl Job {
         Self {
             requester,
             parts,
+            unit_starts: request.unit_starts,
             writes,
             taken_up_us: is_limited.then_some(taken_up_us),
             guards_lapse_us: request.guards_lapse_us,
@@ -244,10 +246,6 @@ impl Job {
 
     fn have_guards_lapsed(&self, cx: &Context) -> bool {
         self.guards_lapse_us.is_some_and(|at_us| cx.monotonic_us >= at_us)
-    }
-
-    fn is_urgent(&self) -> bool {
-        self.parts[0].1.is_urgent
     }
 
     fn is_rerun(&self) -> bool {

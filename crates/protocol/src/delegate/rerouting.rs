@@ -11,7 +11,7 @@ use skein_data::{Answer, KeySource, Part, SlotRange, Transaction};
 use super::continuations::Requester;
 use super::{Delegate, Job};
 use crate::context::Context;
-use crate::prepared::{share, unit_starts};
+use crate::prepared::share;
 use crate::{Event, Mark, PreparedPart, TxnId};
 
 impl Delegate {
@@ -86,14 +86,13 @@ impl Delegate {
         transaction.fail_if_two_clocks(&cx.settings.slots);
         let parts = transaction.split(&cx.settings.slots);
         let (is_sparse, is_urgent) = (job.footprint.is_sparse, job.is_urgent());
-        let starts = unit_starts(&job.parts);
         let prepare = |part| {
             let mut part = PreparedPart::from(part);
             (part.is_sparse, part.is_urgent) = (is_sparse, is_urgent);
             Arc::new(part)
         };
         job.parts = parts.into_iter().map(|(shard, part)| (shard, prepare(part))).collect();
-        share(&mut job.parts, || starts);
+        share(&mut job.parts, job.unit_starts.as_deref());
         self.recount(&mut job);
         job.misses = 0;
         self.resume(job);

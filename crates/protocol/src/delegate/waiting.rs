@@ -86,6 +86,10 @@ impl Job {
         self.parts[0].1.is_loose() && !self.is_script && units().nth(MAX_UNITS_SENT_APART).is_none()
     }
 
+    pub(super) fn is_urgent(&self) -> bool {
+        self.parts[0].1.is_urgent
+    }
+
     fn is_overdue(&self, cx: &Context) -> bool {
         cx.is_past(self.deadline_us, self.shards())
     }

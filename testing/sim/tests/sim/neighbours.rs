@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use skein_data::slot_of;
+use skein_protocol::MoveOrder;
 use skein_sim::sessions::{Connection, FIRST_OUTAGE_SEED, Sessions};
 use skein_sim::world::{Conditions, Device};
 
@@ -440,4 +442,29 @@ fn a_pipelined_pop_outlasts_a_pause_of_another_shard() {
         let replies = stage.sessions.replies(stage.client);
         assert!(!replies.iter().any(|reply| reply.text.starts_with("-REFUSED")), "a pop was refused");
     }
+}
+
+/// `f` lies on the shard of `b`, until it moves to the failing one.
+#[test]
+fn a_pipeline_that_a_move_has_split_locks_no_healthy_key() -> TestResult {
+    for rounds in 0..60 {
+        let (mut stage, slot) = (Stage::sending("s1b", "", 0)?, slot_of(b"f"));
+        let order = MoveOrder { first: slot, last: slot, to: 2, bytes_per_s: u64::MAX };
+        stage.cluster.world.move_slots(node("s0a")?, order);
+        for _ in 0..rounds {
+            stage.sessions.send(stage.client, "INCR b\r\nINCR f\r\n");
+            stage.run(LINK_MS)?;
+        }
+        stage.pause(&FAILING, 2_000)?;
+        stage.run(1_000)?;
+        stage.count("b")?;
+        stage.run(6_000)?;
+        let replies = stage.sessions.replies(stage.client);
+        ensure(replies.len() == 2 * rounds, (rounds, replies.len()))?;
+        let served =
+            |first| replies.iter().skip(first).step_by(2).filter(|it| it.text.starts_with(':')).count();
+        let told = [0, 1].map(|first| format!(":{}", served(first)));
+        ensure(told == [stage.count("b")?, stage.count("f")?], (rounds, &told))?;
+    }
+    Ok(())
 }
