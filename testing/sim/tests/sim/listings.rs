@@ -112,7 +112,7 @@ fn find_one(cluster: &mut UncheckedCluster, scope: &Key, create: Op) -> (Key, Op
     let (_, Op::Listing(check)) = watch(cluster, scope) else { unreachable!() };
     let walk = Walk::all(Some(9)).request().steps.remove(0);
     commit(cluster, (walk.key, walk.op));
-    let (since, names) = (*check.checked().unwrap().1, vec![key_on(0).name]);
+    let (since, names) = (*check.checked().expect("it is a check").1, vec![key_on(0).name]);
     (scope.clone(), Op::Listing(Listing::CheckBoth { pattern: "*".into(), since, names }.into()))
 }
 

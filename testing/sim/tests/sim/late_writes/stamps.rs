@@ -183,6 +183,19 @@ fn only_a_bulk_load_is_renewed() -> TestResult {
     Stage::new()?.stays_after(2_200_000, &(slow_reads(250) + WRITE), Leaving::StaysOpen)
 }
 
+/// Its node sees the same as if the client had left a proxy behind.
+#[test]
+#[should_panic(expected = "a job was refused")]
+fn a_live_clients_long_burst_of_jobs_is_served() {
+    let mut stage = Stage::new().unwrap();
+    let add_job = "EVAL \"redis.call('RPUSH', 'jobs', redis.call('XADD', 'events', '*', 'job', 1))\" 0\r\n";
+    stage.sessions.send(stage.client, &add_job.repeat(20_000));
+    stage.run(6 * SECOND_US).unwrap();
+    let error = stage.sessions.replies(stage.client).iter().find(|reply| reply.text.starts_with('-'));
+    assert!(error.is_none_or(|error| error.text.starts_with("-REFUSED")), "{error:?}");
+    assert!(error.is_none(), "a job was refused: {error:?}");
+}
+
 /// Sends a long pipeline and a write, and then a command in each of so many tenths of a second.
 fn shared_connection(mut stage: Stage, tenths: usize) -> TestResult<Stage> {
     stage.sessions.send(stage.client, &(slow_reads(300) + WRITE));
