@@ -1,6 +1,6 @@
 # An overload of cold reads can close connections
 
-Status: open, though event loops no longer stall. Models had measured unanswered bookings [at 2 TB](../full-scale.md). That was not measured again.
+Status: fixed, as far as one machine shows. Models had measured unanswered bookings [at 2 TB](../full-scale.md). That was not measured again.
 
 ## How it showed
 
@@ -27,15 +27,22 @@ Its keys are pinned in the overlay from before the fetch, so a write in between 
 
 That needs a file system which can say whether a read would wait (`RWF_NOWAIT` on Linux). On others a node reads as before.
 
-**What is left.** Appliers fall behind under such a load too. A node whose store finishes no block for 3 s hangs up, and a new leader serves only once its store has caught up.
-At a load of about 450 on 32 cores, starved processes changed leaders, the logs showed stalled stores, and connections closed in 3 runs of 10. No fix for that was tried.
-`an_election_while_all_stores_lag_closes_no_connection`, in `cold_stores.rs`, is expected to fail.
+Appliers fall behind under such a load too, and a new leader serves only once its store has caught up. A node whose store had finished no block for 3 s hung up on the clients that it had refused or kept waiting.
+At a load of about 450 on 32 cores, starved processes changed leaders, the logs showed stalled stores, and connections closed in 3 runs of 10.
+
+Hanging up helps only if another node might answer sooner. No request waits for a follower's store to apply or save, and all wait alike for a leader's. So now only a log or a read that hangs makes a node
+hang up (`Group::holds_up_clients`). A store that lags still raises its alert, and fails `/health`.
+
+**What is left.** A write that has already gone to the new leader cannot be refused, and gets its answer when a leader's store has caught up. A node that has had no leader for a second
+still [hangs up](../readiness.md), since it may be cut off, and a starved machine can cause that. The runs at a load of 450 were not repeated.
 
 ## Test
 
 - `cold_overload`: `cold_reads_never_stall_an_event_loop` was expected to fail. It passed with its 20 waves, and now has five, with which the former program fails too.
   `every_request_is_answered_and_every_booking_commits_once_after_the_overload` again allows no closed connection.
 - `testing/sim/tests/sim/cold_stores.rs`, with the mutants of `fetching.toml`.
+- `an_election_while_all_stores_lag_closes_no_connection`, in that file, has a mutant. Its namesake in the cluster tests' `stalls.rs` hangs both followers' appliers and kills the leader. It fails with the former rule.
+  `a_node_whose_reads_hang_sends_away_a_client_that_waits_for_them` shows what was kept.
 - In the simulator's seeds from 10^12 on, 30% of a leader's lookups miss. In every seed a lookup that would wait is a failure.
 
 ## Cost

@@ -1,6 +1,6 @@
 # Deleting keys with long names can stop a full shard
 
-Status: open, where followers run out of room before their leader. A model testing the promises found it.
+Status: fixed. Followers' disks count from level 3 on. A model testing the promises found it.
 
 ## How it showed
 
@@ -18,16 +18,29 @@ about 16 times what it stores. Others may store 256 KiB in all, and are then ref
 
 With one replica the case above now deletes every key, with one pause of under two minutes.
 
-**What is left.** Only the leader's disk counts. With three disks of 96 MiB, a test of this failed in three runs of five, and was not kept. In the two that were read, one follower had run out, or both. Followers would have to tell their leader, which takes a new message.
-The word of their slack will not do, since tokens can use that up for long.
+At first only the leader's disk counted. With three disks of 96 MiB, a test then failed in three runs of five. In the two that were read, one follower had run out, or both.
+So a full replica now tells its peers whether it is depleted (`Health::Depleted`), at once when that changes. The leader also holds deletes back if the replicas that are up and not depleted are no majority.
+
+**What is left.** One follower of three can still use up its reserve, as under [writes](../full-disks.md#who-refuses). The shard then serves without it until it has room.
 
 A purge rewrites only tables that are dead by a 64th, so small deletes that are spread thinly over a large store may not bring room back.
 The shard then goes on reading, and takes those other deletes.
 
 ## Test
 
-`deletes_that_free_little_wait_while_the_disk_is_depleted` in the simulator has a mutant. `deletes_that_free_little_wait_while_both_followers_are_depleted` is expected to fail.
+In the simulator, `deletes_that_free_little_wait_while_the_disk_is_depleted` and the two tests after it have a mutant each.
+
+On real processes, `deletes_of_long_names_leave_room_to_followers_that_have_less_than_their_leader` leaves both followers 6 MiB, and deletes about 40,000 such keys.
+With the followers' word ignored, a request hung for two minutes in both runs that were followed to their end. With it, 12 runs of 12 deleted every key. One follower ran out in each, and was healthy again after the final `FLUSHALL`.
 
 ## Cost
 
 On a full shard, deletes of small values can be refused for minutes, and so can reads of such keys once they have expired.
+A full replica sends its peers one more message four times a second.
+
+## Attempts that failed
+
+These were considered, and not built:
+
+- Going by the followers' word of their slack. Tokens can use that up for long.
+- Waiting for every depleted follower. One with a smaller disk may stay so for good, and would hold up the very deletes that give the shard room.

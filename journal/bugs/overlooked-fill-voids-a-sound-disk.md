@@ -10,11 +10,20 @@ After another power cut `s1b` was back. On its word `s1a` counted its sound disk
 ## Cause
 
 A fill is harmless if a process of a later epoch has recovered on the true disk (`HardState::outdates`). That process had not heard of the filler's epoch, so only the wall clock could put its own above it.
+In the test the clock is set back between the two starts.
 
 ## Fix
 
-None was tried. A rule that excuses more disks could lose a commit.
+None was built, since a rule that excuses more disks could lose a commit. These were considered:
+
+- **Comparing the fences of the fill and of the recovery.** That [has lost writes twice](unfinished-fill-outdates-a-sound-disk.md#attempts-that-failed).
+- **Excusing the disk because `s1c` has no record of the fill.** That shows nothing if `s1c`'s disk is empty or may be an old copy. And once that disk is known to be current, the shard serves anyway.
+- **Excusing it because it has recovered without `s1b`.** The fill could as well have come after that recovery, and have ended. The other folder may then have the only copy of a commit.
+
+An operator can end the wait by [the runbook](../../docs/operations.md#when-a-shard-is-unavailable), for the replica keeps the log of a disk that it has given up.
+If the other two have their disks, the status asks for `confirm-not-restored`. If one of those is lost too, it takes `unsafe-recover` with all three running. That loses nothing here, because the empty folder never served.
 
 ## Test
 
 `a_fill_that_only_an_overlooked_peer_has_heard_of_voids_no_disk`, in `testing/sim/tests/sim/outdated_disks.rs`, is expected to fail.
+`an_operator_ends_the_wait_for_such_a_disk_and_loses_nothing` takes both ways out, in eight schedules each.

@@ -244,6 +244,39 @@ fn floods_of_removals_under_new_tokens_do_not_use_up_the_reserve() {
 }
 
 #[test]
+fn deletes_of_long_names_leave_room_to_followers_that_have_less_than_their_leader() {
+    let Some(shard) = Shard::start(3, 96) else { return };
+    for disk in &shard.disks[1..] {
+        fs::write(disk.0.join("ballast"), vec![0; 32 << 20]).unwrap();
+    }
+    let batch = |number: u64, command: &str, value: &str| {
+        let mut rng = fastrand::Rng::with_seed(number);
+        let mut name = || String::from_iter((0..1_000).map(|_| rng.alphanumeric()));
+        let arguments = String::from_iter((0..50).map(|_| format!(" {}{value}", name())));
+        shard.ask_once("s0a", &[format!("{command}{arguments}")])
+    };
+    assert_eq!(shard.ask_once("s0a", &[format!("SET key:0 {}", value(0))]), ok());
+    let end =
+        (0..10_000).find(|&number| is_full(&batch(number, "MSET", " a"))).expect("the disks never fill");
+    shard.write_until_full(1);
+
+    // Another program takes most of their reserves.
+    for disk in &shard.disks[1..] {
+        let free = rustix::fs::statvfs(&disk.0).map(|disk| disk.f_bavail * disk.f_frsize).unwrap() as usize;
+        drop(fs::write(disk.0.join("more"), vec![0; free.saturating_sub(6 << 20)]));
+    }
+    // After a refusal for the disks, room may take minutes to come back.
+    let deleted = (0..end).take_while(|&number| batch(number, "DEL", "") == Reply::Integer(50)).count();
+    eprintln!(Vec::from_iter(shard.disks.iter().map(|it| rustix::fs::statvfs(&it.0).unwrap().f_bavail * 4)));
+    assert!(deleted > 0);
+    shard.check(0..1);
+    assert_eq!(shard.cluster.ask("s0a", &["DEL key:0"]), Reply::Integer(1));
+    assert_eq!(shard.cluster.ask("s0a", &["FLUSHALL"]), ok());
+    assert_eq!(shard.cluster.ask("s0a", &["SET new a"]), ok());
+    shard.cluster.wait_until(ClusterStatus::is_healthy);
+}
+
+#[test]
 fn a_list_that_has_filled_the_disks_can_be_read_and_deleting_it_frees_them() {
     let Some(shard) = Shard::start(3, 96) else { return };
     let push = |number| shard.ask_once("s0b", &[format!("RPUSH list {}", value(number))]);

@@ -1,6 +1,7 @@
 //! A replica that runs, but cannot save or apply, says so and does not hold up its shard.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
@@ -78,6 +79,39 @@ fn a_stall_that_no_other_replica_is_spared_delays_a_write_and_closes_no_connecti
     drop(hang);
     let reply = (0..4).map(|_| client.receive().unwrap()).last().unwrap();
     assert!(matches!(reply, Reply::Array(_)) || reply.is_error("REFUSED"), "{reply:?}");
+}
+
+#[test]
+fn an_election_while_all_stores_lag_closes_no_connection() {
+    let cluster = archive_on(start());
+    cluster.make_leader("s0a");
+    let hangs = ["s0b", "s0c"].map(|id| Hang::of_reads(&cluster, id, "applier"));
+    assert!(matches!(cluster.ask("s0a", &["APPEND past:0 x"]), Reply::Integer(_)));
+    ["s0b", "s0c"].into_iter().for_each(|id| cluster.wait_until_stalled(id, "its store has stalled"));
+    cluster.fault(Fault::Kill, "s0a");
+
+    // A node that has had no leader for a second does hang up, and on a busy machine an election can take that long.
+    eventually("connections that outlast their refusals", || {
+        let mut clients = ["s0b", "s0c"].map(|id| cluster.connect(id));
+        (0..8).all(|at| {
+            sleep(Duration::from_millis(250));
+            clients[at % 2].pipeline(&["GET past:0"]).is_ok_and(|replies| replies[0].is_error("REFUSED"))
+        })
+    });
+    drop(hangs);
+    assert!(cluster.ask("s0b", &["GET past:0"]) == text(archive_value(0) + "x"));
+}
+
+#[test]
+fn a_node_whose_reads_hang_sends_away_a_client_that_waits_for_them() {
+    let cluster = archive_on(start());
+    cluster.make_leader("s0a");
+    let keys: Vec<_> = (0..ARCHIVE_KEYS).map(|number| format!("past:{number}")).collect();
+    let _hang = Hang::of_reads(&cluster, "s0a", "bulk-prefetcher");
+    // It is answered if another node has come to lead meanwhile.
+    if let Err(end) = cluster.connect("s0a").pipeline(&[format!("EXISTS {}", keys.join(" "))]) {
+        assert!(matches!(end.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset), "{end}");
+    }
 }
 
 #[test]

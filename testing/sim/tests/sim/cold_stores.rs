@@ -115,7 +115,9 @@ fn an_election_while_all_stores_lag_closes_no_connection() -> TestResult {
             false => _ = cluster.world.transfer_leadership(node("s0a")?),
         }
         let read = cluster.ask("s0b", "get a0")?;
-        for _ in 0..40 {
+        cluster.run(500 * DELAY_US)?;
+        let write = cluster.ask("s0c", "set b0 a")?;
+        for _ in 0..35 {
             cluster.run(100 * DELAY_US)?;
             let mut statuses = cluster.world.nodes().flat_map(|node| cluster.world.status(node));
             ensure(
@@ -125,7 +127,11 @@ fn an_election_while_all_stores_lag_closes_no_connection() -> TestResult {
         }
         ensure(cluster.world.status(node("s0b")?).is_some_and(|it| it.stall.is_some()), "no stall")?;
         ensure(cluster.world.reply(read).is_some(), ("no answer", is_killed))?;
-        cluster.run(1_500 * DELAY_US)?;
+        let late = cluster.ask("s0c", "set c0 a")?;
+        cluster.run(900 * DELAY_US)?;
+        ensure(matches!(cluster.world.reply(late), Some(Err(_))), ("that a later write waits", is_killed))?;
+        cluster.run(600 * DELAY_US)?;
+        ensure(cluster.world.reply(write).is_some(), ("no answer to the write", is_killed))?;
         let read = cluster.ask("s0b", "get a0")?;
         expect(&mut cluster, read, Some("old"))?;
     }
