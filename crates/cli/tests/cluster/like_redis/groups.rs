@@ -53,6 +53,11 @@ fn and_so_they_do_at_the_newest_level_but_for_their_lag() {
     compare_at(Level::NEWEST);
 }
 
+fn compare_edges(skein: &mut Wire, redis: &mut Wire, edges: &str) {
+    let edges = ["DEL u"].into_iter().chain(edges.split(", "));
+    Pair { skein, redis, recent: &[] }.pipeline(&Vec::from_iter(edges.map(words)));
+}
+
 fn compare_at(level: Level) {
     let cluster = Cluster::start_like(Spec { level: Some(level), ..Spec::default() }, 3);
     let Some((redis, _)) = Redis::start(&cluster) else { return };
@@ -60,10 +65,12 @@ fn compare_at(level: Level) {
     let mut wires = Vec::from_iter(cluster.ids().into_iter().flat_map(|id| {
         [2, 3].map(|protocol| [&cluster.node(id).client, &redis.address].map(|at| Wire::open(at, protocol)))
     }));
-    for [skein, redis] in &mut wires[..2] {
-        // If a write were refused for having waited, a later `BLOCK 0` would never end.
-        let edges = ["CLIENT SETNAME bulk-load", "DEL u"].into_iter().chain(EDGES.split(", "));
-        Pair { skein, redis, recent: &[] }.pipeline(&Vec::from_iter(edges.map(words)));
+    for ([skein, redis], protocol) in wires.iter_mut().zip([2, 3]) {
+        // After a write that is refused for having waited, `BLOCK 0` would never end. A bulk load may wait.
+        compare_edges(skein, redis, &EDGES.replace("BLOCK 0", "BLOCK 1000"));
+        let mut load = Wire::open(&cluster.node(cluster.ids()[0]).client, protocol);
+        assert_eq!(load.call(&words("CLIENT SETNAME bulk-load")).error(), None);
+        compare_edges(&mut load, redis, EDGES);
     }
     for round in 0..ROUNDS {
         let chosen = dealer.rng.usize(..wires.len());
