@@ -18,7 +18,7 @@ Such a spare also lists itself as a member in its host's `cluster.toml`. So the 
 
 ## Test
 
-`healing::spares::nor_does_one_that_an_earlier_release_has_listed_as_a_member`. The script that showed it held with the real 0.2.0 as the spare, and as the healer.
+`rolling::spares::a_withdrawn_spare_takes_no_place_though_it_has_listed_itself_as_a_member`, which CI also runs with the real 0.2.0 as the spare. The script that showed it held with the real 0.2.0 as the spare, and as the healer.
 
 ## Cost
 

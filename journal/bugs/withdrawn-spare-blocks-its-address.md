@@ -16,7 +16,7 @@ A node that installs a config drops other servers at its own addresses.
 
 ## Test
 
-`healing::spares::a_withdrawn_spare_that_is_reset_can_take_another_place`.
+`rolling::spares::a_withdrawn_spare_that_is_reset_can_take_another_place`.
 
 ## Cost
 

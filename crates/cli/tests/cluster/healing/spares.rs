@@ -13,10 +13,10 @@ use crate::deployment::{Deployment, Server};
 use crate::harness::{SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, succeeds, text};
 
 const NODES: [&str; 3] = ["s0a", "s0b", "s0c"];
-const S0B: NodeId = NodeId { shard: 0, replica: 1 };
-const S0C: NodeId = NodeId { shard: 0, replica: 2 };
+pub const S0B: NodeId = NodeId { shard: 0, replica: 1 };
+pub const S0C: NodeId = NodeId { shard: 0, replica: 2 };
 
-fn start(options: &str) -> Deployment {
+pub fn start(options: &str) -> Deployment {
     let mut prod = Deployment::on("127.0.0.2 a\n127.0.0.3 b\n127.0.0.4 c\n", options);
     for (_, NodeConfig { id, .. }) in prod.remote().config.nodes() {
         let security = if options.contains("--insecure") { "--insecure" } else { "--keys prod/keys" };
@@ -83,7 +83,7 @@ impl Deployment {
     }
 
     /// Leaves what a healer does that is killed just after its first step.
-    fn claim(&self, host: u8, place: NodeId) -> Result<NodeConfig, Error> {
+    pub fn claim(&self, host: u8, place: NodeId) -> Result<NodeConfig, Error> {
         let server = self.candidate(host, place);
         let mut result = Ok(());
         eventually("the leader to have its followers' acks", || {
@@ -244,64 +244,6 @@ fn a_spare_that_has_accepted_takes_no_place_once_its_claim_is_cancelled() {
     assert!(!vouches(&server), "a node that joins through it would spread it");
     assert_eq!(prod.ask("s0c", "SET seat ann"), ok());
     assert_eq!(prod.remote().config_of(prod.remote().config.node(S0B), TIMEOUT).unwrap().node(S0C).id, "s0c");
-}
-
-impl Deployment {
-    /// Has the spare on host 5 accept a place, without starting its node.
-    fn accept(&mut self, place: NodeId) -> NodeConfig {
-        let server = self.claim(5, place).unwrap();
-        self.spawn("spare", self.skein(&format!("spare --listen {} --dir etc5", server.client)));
-        eventually("it to listen", || {
-            self.remote().probe_spares(std::slice::from_ref(&server.client)).unwrap()[0].is_ok()
-        });
-        eventually("it to accept", || match self.remote().assign_spare(place, &server, None) {
-            Err(Error::Refused { reason, .. }) if reason.contains("knows no node") => false,
-            Err(error @ Error::Refused { .. }) => panic!("{error}"),
-            result => result.is_ok() || self.path(&format!("etc5/spare-{}.id", server.client.port)).exists(),
-        });
-        assert!(self.servers.get_mut("spare").unwrap().0.wait().unwrap().success());
-        server
-    }
-
-    /// Leaves the files of host 5 as a spare of 0.2.0 does.
-    fn list_as_member(&self, place: NodeId, server: &NodeConfig) {
-        let mut config = self.remote().config;
-        config.learn_successor(place, server);
-        fs::write(self.path("etc5/cluster.toml"), toml::to_string(&config).unwrap()).unwrap();
-    }
-}
-
-#[test]
-fn nor_does_one_that_an_earlier_release_has_listed_as_a_member() {
-    let mut prod = start("--insecure --shards 2");
-    let server = prod.accept(S0C);
-    prod.list_as_member(S0C, &server);
-    succeeds(&mut prod.skein("replace --dir prod s0c --cancel"));
-
-    // This node shares the spare's config.
-    prod.kill(&["s1c"]);
-    prod.spawn("s1c", prod.skein("node --config etc5/cluster.toml --id s1c --data s1c --insecure"));
-    let mut late = prod.skein(&format!("spare --listen {} --dir etc5 --data data5", server.client));
-    let _late = Server(late.stderr(fs::File::create(prod.path("late.log")).unwrap()).spawn().unwrap());
-    eventually("it to ask", || fs::read_to_string(prod.path("late.log")).unwrap().contains("knows no node"));
-    prod.wait_until_healthy();
-    assert_eq!(prod.ask("s0c", "MSET a 1 b 2"), ok());
-    for (_, node) in prod.remote().config.nodes().filter(|(_, node)| node.id != "s1c") {
-        assert_eq!(prod.remote().config_of(node, TIMEOUT).unwrap().node(S0C).id, "s0c");
-    }
-}
-
-#[test]
-fn a_withdrawn_spare_that_is_reset_can_take_another_place() {
-    let mut prod = start("--insecure --shards 1");
-    for (place, old, is_listed_as_member) in [(S0C, "s0c", false), (S0B, "s0b", true), (S0C, "s0c", false)] {
-        let server = prod.accept(place);
-        if is_listed_as_member {
-            prod.list_as_member(place, &server);
-        }
-        succeeds(&mut prod.skein(&format!("replace --dir prod {old} --cancel")));
-        fs::remove_file(prod.path(&format!("etc5/spare-{}.id", server.client.port))).unwrap();
-    }
 }
 
 #[test]

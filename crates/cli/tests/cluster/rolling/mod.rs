@@ -4,6 +4,7 @@ mod groups;
 mod levels;
 mod refusals;
 mod restarts;
+mod spares;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -24,6 +25,10 @@ fn program_in(folder: &Path, lines: &str) -> PathBuf {
     script(lines, folder)
 }
 
+fn real_previous_program() -> Option<PathBuf> {
+    std::env::var_os("SKEIN_PREVIOUS").map(PathBuf::from)
+}
+
 fn previous_program(scratch: &Path) -> PathBuf {
     program_of(PREVIOUS, scratch)
 }
@@ -31,9 +36,9 @@ fn previous_program(scratch: &Path) -> PathBuf {
 /// The release whose newest level is `newest`.
 fn program_of(newest: Level, scratch: &Path) -> PathBuf {
     let stand_in = format!("SKEIN_NEWEST_LEVEL={newest} exec {SKEIN:?} \"$@\"");
-    std::env::var_os("SKEIN_PREVIOUS")
+    real_previous_program()
         .filter(|_| newest == PREVIOUS)
-        .map_or_else(|| program_in(&scratch.join("old"), &stand_in), PathBuf::from)
+        .unwrap_or_else(|| program_in(&scratch.join("old"), &stand_in))
 }
 
 /// A cluster that the previous release has founded and runs, and that program. Its faults start the new one.
