@@ -43,3 +43,13 @@ fn nor_if_it_has_whole_seconds() -> TestResult {
         100,
     )
 }
+
+#[test]
+#[should_panic(expected = "give whole seconds")]
+fn nor_if_another_has_replaced_it() {
+    is_only_refused(
+        "redis.call('SET', KEYS[1], 1, 'PX', 1500) redis.call('EXPIRE', KEYS[1], 15) return redis.call('TTL', KEYS[1])",
+        "new1",
+        10,
+    ).unwrap();
+}
