@@ -30,6 +30,10 @@ impl Disk {
         mounted.is_ok_and(|output| output.status.success()).then(|| Self(path.to_owned()))
     }
 
+    fn grow_to(&self, mib: usize) {
+        succeeds(as_root("mount").args(["-o", &format!("remount,size={mib}m")]).arg(&self.0));
+    }
+
     /// Takes all that is free, as another program might.
     fn fill(&self) {
         let mut file = File::options().create(true).append(true).open(self.0.join("ballast")).unwrap();
@@ -120,6 +124,12 @@ impl Shard {
         self.restart_all();
         self.check((0..end).step_by(3).chain(end..end + end / 3));
         assert_eq!(self.cluster.ask("s0a", &["DBSIZE"]), Reply::Integer((end.div_ceil(3) + end / 3) as i64));
+    }
+
+    /// A node goes on refusing new data for a while after this has ended.
+    fn uses_its_reserves(&self) -> bool {
+        let keeps_one = |id: &&str| self.cluster.local.data_dir(id).join("reserve").exists();
+        self.cluster.ids().into_iter().filter(keeps_one).count() < 2
     }
 
     fn restart_all(&self) {
@@ -224,20 +234,27 @@ fn floods_of_removals_under_new_tokens_do_not_use_up_the_reserve() {
         assert_eq!(shard.cluster.ask("s0a", &[format!("HSET hash{fields}")]), Reply::Integer(1_000));
     }
     let end = shard.write_until_full(0);
-    // Now and then the filling has left no slack, and all are refused.
-    let (mut numbers, mut refusals) = (0.., 0);
+    let (mut numbers, mut refusals, mut taken_when_full, mut mib) = (0.., 0, [false; 2], 96);
     while refusals < 26 {
         let number = numbers.next().unwrap();
         assert!(number < 10_000, "the slack never ends");
         let once = format!("ONCE {}", dated(&value(number)[..3_900]));
         let removal = [format!("HDEL hash token:{number}"), format!("DEL missing:{number}")];
+        let was_full = !taken_when_full[number % 2] && is_full(&shard.ask_once("s0a", &["HSET hash new a"]));
         let reply = shard.ask_once("s0a", &["MULTI", &once, &removal[number % 2], "EXEC"]);
         assert!(is_full(&reply) || matches!(reply, Reply::Array(_)), "{reply:?}");
         refusals = if is_full(&reply) { refusals + 1 } else { 0 };
+        taken_when_full[number % 2] |= was_full && !is_full(&reply) && shard.uses_its_reserves();
         // Each stores a page again.
         let plain = shard.ask_once("s0b", &[format!("HDEL hash plain:{number}")]);
         assert!(is_full(&plain) || plain == Reply::Integer(1), "{plain:?}");
         std::thread::sleep(std::time::Duration::from_millis(100) * is_full(&reply).into());
+        if refusals == 26 && taken_when_full != [true; 2] {
+            // Now and then the filling leaves no slack. A disk gets some long before it stops being full.
+            (mib, refusals) = (mib + 2, 0);
+            assert!(mib <= 128, "of HDEL and DEL, the full shard took {taken_when_full:?}");
+            shard.disks.iter().for_each(|disk| disk.grow_to(mib));
+        }
     }
     assert_eq!(shard.cluster.ask("s0a", &["DEL hash"]), Reply::Integer(1));
     shard.delete_and_refill(end);
