@@ -483,10 +483,31 @@ The rest follow changed code or add cases. `cold_overload.rs` demands every repl
 
 ### A second review
 
-Another model read the tests that the first reviewer had changed, and accepted the checkers. It found these looser:
+Another model read the tests that the first reviewer had changed, and accepted the checkers. It found three looser, and a model that wrote none of them restored them.
 
-- The comparison of consumer groups names two connections `bulk-load`, so they never meet the limit of 2 s.
-- The flood of `HDEL` and `DEL` on a full shard can pass with all of them refused.
-- A withdrawal is tested against files like those of a spare of 0.2.0, and no longer against that program.
+| What was looser | Now |
+| --- | --- |
+| The comparison of consumer groups named two connections `bulk-load`, so they never met the limit of 2 s | They are plain again. Their pipeline of edge cases blocks for 1 s in place of for ever, so a refusal cannot hang it. A bulk load of its own repeats it with `BLOCK 0`. |
+| The flood of `HDEL` and `DEL` on a full shard could pass with all of them refused | One of each must commit while the shard is full. If the filling has left no slack, the disks grow by 2 MiB at a time. |
+| A withdrawal was tested only against files like those of a spare of 0.2.0 | The test is among those of upgrades, which CI repeats with the real program. With that spare it fails without the fix. |
 
-Nobody has reviewed one later change. The test of rebalancing failed once [every key of an `MSET` counted as load](bugs/hot-overlooks-pipelined-keys.md), and now waits until its own fill no longer does.
+A first version of the flood passed with slack switched off. It asked a node whether the shard was full, and a node goes on refusing for a while after its disks have room. So the test also looks at the reserves' files.
+
+The test of a spare that is reset keeps its imitation. Its fix is in the spare, so the real 0.2.0 refuses a second place.
+
+## The wait in the test of rebalancing
+
+That test failed once [every key of an `MSET` counted as load](bugs/hot-overlooks-pipelined-keys.md), and since 1ccbbf34 it waits for 11 s after its fill. A model review found it **as strict**, and no assertion changed.
+
+A plan counts load from 100 samples a shard. The fill used to leave about 50, and now leaves about 310 for 10 s. Moving that load away from the hot tag is what the manual says, so the wait restores the former staging.
+Without it, one of two runs failed, at the assertion that nothing moves beside the hot tag.
+
+## A request that turns into its error
+
+Since 9d56d249 the checker of genuineness [is told](bugs/sound-lifetime-is-blamed.md) when a delegate replaces a request by its error. A model review found that **as strict**.
+
+- It only takes keys from later attempts, so fewer nodes may hear of those. Earlier attempts must still be applied by all their shards.
+- It believes the delegate. But one that lies and sends the other parts breaks genuineness, and one that drops them and answers with success contradicts the reference model.
+- With the keys left as they were, `a_script_that_does_so_gets_an_error` raises the false alarm. Seed 94063567 passes with the fix.
+
+The fix itself only narrows when the error is given, and changes no message or format. It is **incomplete**: [a lifetime that the script has replaced](bugs/replaced-lifetime-is-blamed.md) is still blamed.
