@@ -511,3 +511,20 @@ Since 9d56d249 the checker of genuineness [is told](bugs/sound-lifetime-is-blame
 - With the keys left as they were, `a_script_that_does_so_gets_an_error` raises the false alarm. Seed 94063567 passes with the fix.
 
 The fix itself only narrows when the error is given, and changes no message or format. It is **incomplete**: [a lifetime that the script has replaced](bugs/replaced-lifetime-is-blamed.md) is still blamed.
+
+## Tests that changed from 1ccbbf34 to e69739ac
+
+A model that wrote none of these changes read them, and ran only the first. No checker was loosened, and no mutant was removed. Its own three restorations, above, have had no review.
+
+**Holds by chance:** `a_paused_leader_holds_up_no_request_of_another_shard` keeps its exact delays because its setup now gives lifetimes of 909 s in place of 9 s, which spares that setup a message delay.
+With 9 s, the last of 80 writes takes 4 delays in place of 2 or 3. It also does with 909 s if the load starts one delay later, so the further round for lifetimes is not the cause. Only the bound of 4, which the test's second half asserts, held in every staging.
+
+| Change | Verdict |
+| --- | --- |
+| A dated block that gives short lifetimes on two shards takes 7 delays in place of 6 | As strict, but [a real cost](bugs/lifetime-runs-before-its-turn.md#cost). A new row pins 6 for long lifetimes. |
+| `a_brief_run_may_wait_longer_than_a_long_one` refuses a suspect, in place of any long run | As strict. That refusal was the bug. Another test pins the same limit for long runs beyond one for each thread. The others now wait for as long as the runs before them take. |
+| The hour's `WATCH` moved to `long_watches.rs`, and lets the node renew it | As strict. Its former clock jumped as for a stalled node, which still aborts. Other tests demand the conflict throughout that hour, and that the frontend renews. |
+| `cold_stores.rs` asks `holds_up_clients` in place of `stall` | Stricter. The server hangs up on that very field. It now asks all nodes throughout, also after a crash, and demands answers. |
+| The open bugs of quick restarts and of `replace --now` are staged with 125 ms saves, and with `--force` | Stricter. Saves of 80 ms and a plain `--now` have tests that must pass. |
+| `RefusalOvertakesNewsOfFlip` names a test below level 3 | As strict. Level 3 has a further rule, with its own mutant. |
+| The rest | They follow moved code, append variants, or turn expected failures into tests that must pass. |
