@@ -267,7 +267,6 @@ fn deletes_of_long_names_leave_room_to_followers_that_have_less_than_their_leade
     }
     // After a refusal for the disks, room may take minutes to come back.
     let deleted = (0..end).take_while(|&number| batch(number, "DEL", "") == Reply::Integer(50)).count();
-    eprintln!(Vec::from_iter(shard.disks.iter().map(|it| rustix::fs::statvfs(&it.0).unwrap().f_bavail * 4)));
     assert!(deleted > 0);
     shard.check(0..1);
     assert_eq!(shard.cluster.ask("s0a", &["DEL key:0"]), Reply::Integer(1));

@@ -112,7 +112,7 @@ fn an_election_while_all_stores_lag_closes_no_connection() -> TestResult {
         cluster.call("s0a", "set a0 old")?;
         match is_killed {
             true => cluster.world.crash(node("s0a")?, 0),
-            false => _ = cluster.world.transfer_leadership(node("s0a")?),
+            false => cluster.world.transfer_leadership(node("s0a")?),
         }
         let read = cluster.ask("s0b", "get a0")?;
         cluster.run(500 * DELAY_US)?;
