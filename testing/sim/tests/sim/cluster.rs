@@ -59,10 +59,11 @@ impl TestCluster {
 
     /// A cluster whose nodes have the real log and store. `seed` decides the order in which their threads run.
     pub fn with_storage(settings: Settings, seed: u64) -> TestResult<Self> {
-        Self::start(
-            settings.slots.clone(),
-            World::with_storage(settings, Conditions::exact(DELAY_US), 0, seed),
-        )
+        Self::with_storage_under(settings, Conditions::exact(DELAY_US), seed)
+    }
+
+    pub fn with_storage_under(settings: Settings, conditions: Conditions, seed: u64) -> TestResult<Self> {
+        Self::start(settings.slots.clone(), World::with_storage(settings, conditions, 0, seed))
     }
 
     fn start(slots: SlotMap, mut world: World) -> TestResult<Self> {

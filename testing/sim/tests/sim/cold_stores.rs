@@ -137,3 +137,22 @@ fn an_election_while_all_stores_lag_closes_no_connection() -> TestResult {
     }
     Ok(())
 }
+
+/// An open bug: `journal/bugs/slow-prefetch-passes-for-a-lost-part.md`. Under some seeds the leader's disk caches nothing.
+#[test]
+#[should_panic(expected = "a part is abandoned while its keys are read")]
+fn a_part_whose_keys_are_slow_to_read_commits_with_another_shard_too() {
+    let is_abandoned = |seed| -> TestResult<bool> {
+        let conditions = Conditions::exact(DELAY_US).with_disk_latency(40 * DELAY_US);
+        let mut cluster = TestCluster::with_storage_under(settings(2), conditions, seed)?;
+        cluster.run(3_000 * DELAY_US)?;
+        (0..30).try_for_each(|at| cluster.call("s1a", &format!("set k{at}-1 a")).map(drop))?;
+        cluster.world.nodes().for_each(|node| cluster.world.request_checkpoint(node));
+        cluster.run(3_000 * DELAY_US)?;
+        let part = String::from_iter((0..30).map(|at| format!("get k{at}-1, "))) + "set x1 a";
+        cluster.call("s0b", &part)?;
+        let is_refused = cluster.call("s0b", &format!("{part}, set x0 a")).is_err();
+        Ok(is_refused && cluster.lines.iter().any(|line| line.text.contains("AbandonedUnknown")))
+    };
+    assert!(!(0..32).any(|seed| is_abandoned(seed).unwrap()), "a part is abandoned while its keys are read");
+}
