@@ -318,6 +318,8 @@ fn a_script_that_does_so_gets_an_error() -> TestResult {
     cluster.run(2 * SECOND_US)?;
     let reply = cluster.world.reply(script);
     ensure(matches!(reply, Some(Ok(skein_data::Answer::ScriptFailed(_)))), reply)?;
+    // The entry that forgets its last attempt may be on its way just now.
+    cluster.run(3 * SECOND_US)?;
     Ok(skein_sim::check_settled(&cluster.world)?)
 }
 

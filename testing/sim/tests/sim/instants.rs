@@ -436,3 +436,21 @@ fn race(seed: u64) -> TestResult {
 fn random_answers_are_true_at_real_instants_that_follow_their_order() -> TestResult {
     run_races(300, race)
 }
+
+/// Shard 0 hears late of the other's lock. Its `TTL` falls 20 ms after that of shard 1, and so is never the lower one.
+#[test]
+fn a_late_message_does_not_let_two_ttls_show_two_instants() -> TestResult {
+    for delays in 0..5 {
+        let mut cluster = TestCluster::new(settings(2))?;
+        cluster.call("s0a", "set seat0 a for 1540, set seat1 a for 1520")?;
+        let block = cluster.ask("s1b", "ttl seat0, ttl seat1, set x1 a")?;
+        cluster.run(delays * DELAY_US + DELAY_US / 2)?;
+        cluster.world.hold(leader(1), leader(0), 45 * DELAY_US);
+        let ttls = cluster.wait_for(block)?;
+        ensure(
+            matches!(ttls[..], [Output::Integer(first), Output::Integer(second)] if first >= second),
+            ttls,
+        )?;
+    }
+    Ok(())
+}
