@@ -12,14 +12,19 @@ A run takes the list of an unsearched pattern for empty, and goes on. All the pa
 
 ## Fix
 
-Patterns of up to 16 slots are searched slot by slot, with a run in between. If a search still fails, and the request has had another pattern, it begins again.
+If a search fails, and the request has had another pattern, it begins again.
 It then searches only for a run's first missing pattern, after the shards have confirmed the reads that led there.
 
 Doing that from the start would take hundreds of walks for a script with hundreds of patterns, and was not built.
 
 ## Cost
 
-A script with patterns of a few tags takes a search for each. One with several patterns that really fails searches twice.
+A script with patterns of several tags still tries a walk over all keys first. One with several patterns that really fails searches twice.
+
+## Attempts that failed
+
+The first fix searched up to 16 slots one after another. A model testing it had 12 of 12 scripts with 16 tags refused beside a slow writer, and 4 of 4 on links of 20 ms. Their first list was too old at the commit.
+`patterns_of_several_tags_share_one_search` guards against that.
 
 ## Test
 

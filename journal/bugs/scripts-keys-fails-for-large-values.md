@@ -13,12 +13,14 @@ Leaders vouched only that no further key matched. Each name that the walk had fo
 ## Fix
 
 Once a request's records no longer fit in an answer, it sends `Listing::CheckBoth`, and tests only the names that it has written itself. The leader then also vouches that none of the keys has gone.
-Its watch notes deletions, the deadlines of writes, and those that the walk has met. A flush drops all watches. A transaction that has been voted on, and could remove one of the keys, fails the check.
+Its watch notes deletions, the deadlines of writes, and those that the walk has met. The check also fails for a flush, for an end that was too costly to note, and for a transaction that has been voted on and could remove one of the keys.
 
 | Option | Why not |
 | --- | --- |
 | An `EXISTS` that costs only its name | Every replica would still read the values, with nothing to limit them. |
 | Always let leaders vouch | Each key that goes would cost a new search, where a test costs one round. |
+
+The first version dropped all watches for such an end. A model testing it found that a script with 200 patterns was then always refused by its own walk. `a_walk_over_a_long_name_with_a_lifetime_spoils_no_list` tests that.
 
 ## Cost
 

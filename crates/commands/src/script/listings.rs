@@ -17,9 +17,6 @@ const KEYS_PER_PAGE: u32 = 4 << 10;
 /// One walk serves no more patterns.
 const PATTERNS_PER_WALK: usize = 256;
 
-/// So many slots are searched one after another, and more in one walk over all keys.
-const FEW_SLOTS: usize = 16;
-
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Listings {
     /// For each pattern, the output of its watch and the names that have been found.
@@ -62,12 +59,10 @@ impl Listings {
 
     /// Begins to search for the patterns that a run has lacked, if there are any, and returns the first request. All but the first rest on a guess.
     pub fn search(&mut self, lacking: &[Blob]) -> Option<Transaction> {
-        let has_few_slots = BTreeSet::from_iter(lacking.iter().map(only_slot)).len() <= FEW_SLOTS;
-        let slot = only_slot(lacking.first()?).filter(|_| has_few_slots);
-        let on_the_way = lacking.iter().filter(|pattern| slot.is_none() || only_slot(pattern) == slot);
-        let patterns = on_the_way.take(if self.is_wary { 1 } else { lacking.len() }).cloned().collect();
+        let patterns =
+            Vec::from_iter(lacking.iter().take(if self.is_wary { 1 } else { usize::MAX }).cloned());
         self.has_probed &= !self.is_wary;
-        self.search = Some(Search { patterns, walk: None });
+        self.search = (!patterns.is_empty()).then_some(Search { patterns, walk: None });
         self.request()
     }
 

@@ -162,3 +162,13 @@ fn a_call_that_only_a_guessed_list_has_led_to_does_not_fail_a_script() {
     assert!(eval(&mut full, &listing(&unless_found("none"), "*")).starts_with("-ERR reply is too"));
     assert!(eval(&mut partial, &listing(&unless_found("{a}2*"), "*")).starts_with("-REFUSED"));
 }
+
+#[test]
+fn patterns_of_several_tags_share_one_search() {
+    let requests = |tags| {
+        let memory = &mut Memory::default();
+        eval(memory, &format!("for n = 1, {tags} do redis.call('KEYS', '{{' .. n .. '}}*') end"));
+        memory.transactions
+    };
+    assert_eq!([2, 16, 17].map(requests), [requests(1); 3]);
+}

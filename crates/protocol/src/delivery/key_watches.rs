@@ -33,8 +33,12 @@ pub(super) struct KeyWatches {
     all: BTreeMap<usize, BTreeMap<Blob, Watch>>,
     bytes: usize,
     until_us: u64,
-    /// The first of the deadlines that were too far off to be noted.
+    /// The first of the deadlines that were too far off or too costly to be noted.
     unnoted_ms: Option<u64>,
+    /// No ends are known from before this counter.
+    ends_since: u64,
+    /// What the ends take, besides `bytes`.
+    ends_bytes: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -59,7 +63,8 @@ impl KeyWatches {
         for (_, listing) in part.listings() {
             let Listing::Watch(pattern) = listing else { continue };
             if self.has_missed_deadline(cx) {
-                self.clear();
+                self.all.values_mut().flatten().for_each(|(_, watch)| watch.ends.clear());
+                (self.unnoted_ms, self.ends_since, self.ends_bytes) = (None, proposal.counter, 0);
             }
             self.until_us = cx.now_us + KEPT_US;
             self.all.entry(Glob::prefix(pattern).len()).or_default().entry(pattern.clone()).or_insert_with(
@@ -88,7 +93,7 @@ impl KeyWatches {
                 let end_ms = record.as_ref().map_or(Some(0), |record| record.deadline_ms);
                 self.on_seen(&key.name, (record.is_some(), end_ms), clock, cx);
             } else if key.space == Space::All {
-                self.clear();
+                self.unnoted_ms = Some(0);
             }
         }
     }
@@ -100,16 +105,18 @@ impl KeyWatches {
         clock: u64,
         cx: &mut Context,
     ) {
-        let far_ms = end_ms.take_if(|end_ms| *end_ms > time_ms(cx) + KEPT_US / 1_000);
-        self.unnoted_ms = self.unnoted_ms.into_iter().chain(far_ms).min();
+        let mut unnoted_ms =
+            end_ms.take_if(|at_ms| *at_ms > time_ms(cx) + KEPT_US / 1_000 || self.ends_bytes > MAX_BYTES);
+        let mut is_lost = cx.now_us > self.until_us;
         if is_written || end_ms.is_some() {
             cx.count_steps(self.all.len());
-            if !self.note(name, (is_written, end_ms), clock)
-                || self.bytes > MAX_BYTES
-                || cx.now_us > self.until_us
-            {
-                self.clear();
+            if !self.note(name, (is_written, end_ms), clock) {
+                (is_lost, unnoted_ms) = (is_lost || is_written, end_ms);
             }
+        }
+        self.unnoted_ms = self.unnoted_ms.into_iter().chain(unnoted_ms).min();
+        if is_lost || self.bytes > MAX_BYTES {
+            self.clear();
         }
     }
 
@@ -130,7 +137,8 @@ impl KeyWatches {
                 let is_new = is_written && watch.written.insert(name.clone(), clock).is_none();
                 let has_new_end =
                     end_ms.is_some_and(|at_ms| watch.ends.insert((at_ms, name.clone()), clock).is_none());
-                self.bytes += (usize::from(is_new) + usize::from(has_new_end)) * (NAME_BYTES + name.len());
+                self.bytes += usize::from(is_new) * (NAME_BYTES + name.len());
+                self.ends_bytes += usize::from(has_new_end) * (NAME_BYTES + name.len());
             }
         }
         concerned.next().is_none()
@@ -189,7 +197,10 @@ impl Scheduler {
                 let mut ended = watch.ends.iter().take_while(|((end_ms, _), _)| *end_ms <= time_ms(cx));
                 let has_ended = ended.any(|((_, name), seen)| seen >= since && !is_unlisted(name));
                 let may_end = may_flush || names.iter().any(|name| endangered.contains(name));
-                has_ended || may_end || self.key_watches.has_missed_deadline(cx)
+                has_ended
+                    || may_end
+                    || *since < self.key_watches.ends_since
+                    || self.key_watches.has_missed_deadline(cx)
             };
             (matches!(listing, Listing::CheckBoth { .. }) && may_have_gone())
                 || (key.space == Space::All && self.slots.ownership.has_shards_beyond(&proposed.destinations))

@@ -159,9 +159,28 @@ fn a_write_that_cannot_create_its_key_spoils_no_list() {
     for write in [Op::Delete, ListOp::Pop(End::First, 1).into(), ExpiryOp::Persist.into()] {
         let mut cluster = UncheckedCluster::new(settings(2));
         let check = watch(&mut cluster, &Key::all());
-        let ticket = submit(&mut cluster, (1, "b"), &[check]);
-        (0..12)
-            .for_each(|_| _ = submit(&mut cluster, (1, "c"), &[0, 1].map(|it| (key_on(it), write.clone()))));
-        assert_eq!(cluster.answer(ticket, 1_000), Some(Answer::Committed(Vec::new())), "{write:?}");
+        let writes = [0, 1].map(|shard| (key_on(shard), write.clone()));
+        for queued in 1..12 {
+            (0..queued).for_each(|_| _ = submit(&mut cluster, (1, "c"), &writes));
+            let ticket = submit(&mut cluster, (1, "b"), std::slice::from_ref(&check));
+            assert_eq!(cluster.answer(ticket, 1_000), Some(Answer::Committed(Vec::new())), "{write:?}");
+        }
     }
+}
+
+#[test]
+fn a_walk_over_a_long_name_with_a_lifetime_spoils_no_list() {
+    let mut cluster = UncheckedCluster::new(settings(2));
+    commit(&mut cluster, (Key::data("n".repeat(900)), set_for(50_000)));
+    let step = |listing: Listing| (Key::all(), Op::Listing(listing.into()));
+    let watches = Vec::from_iter((0..100).map(|user| step(Listing::Watch(format!("*:{user}").into()))));
+    let ticket = submit(&mut cluster, (1, "b"), &watches);
+    let Some(Answer::Committed(outputs)) = cluster.answer(ticket, 1_000) else { panic!("no watch") };
+    let (_, Output::Integer(since)) = outputs[0] else { panic!("{outputs:?}") };
+    let walk = Walk::all(Some(9)).request().steps.remove(0);
+    commit(&mut cluster, (walk.key, walk.op));
+    commit(
+        &mut cluster,
+        step(Listing::Check { pattern: "*:0".into(), since: since as u64, names: Vec::new() }),
+    );
 }
