@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::eval::Eval;
 use crate::expected::Expected;
 use crate::{
-    Blob, CollectionOp, Condition, Contents, Control, ControlOp, ExpiryOp, HashOp, Inspect, ListOp, MsetnxOp,
-    Output, RangeQuery, SetOp, SortedSetOp, StreamId, StreamOp, StringOp, TokenUse, ValueType, Walk,
+    Blob, CollectionOp, Condition, Contents, Control, ControlOp, Deadline, ExpiryOp, HashOp, Inspect, ListOp,
+    MsetnxOp, Output, RangeQuery, SetOp, SortedSetOp, StreamId, StreamOp, StringOp, TokenUse, ValueType,
+    Walk,
 };
 
 /// One operation. This is a stored format: add variants only at the end.
@@ -122,6 +123,14 @@ impl Op {
             Self::String(op) => op.writes(),
             Self::Collection(op) => op.writes(),
             Self::Msetnx(op) => op.value().is_some(),
+        }
+    }
+
+    /// Whether it is meant to delete or replace its key's whole value, at once.
+    pub fn discards_value(&self) -> bool {
+        match self {
+            Self::Expiry(op) => matches!(**op, ExpiryOp::Set { .. } | ExpiryOp::Limit(Deadline::In(0), _)),
+            _ => matches!(self, Self::Delete | Self::Set(_)),
         }
     }
 

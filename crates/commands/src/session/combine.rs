@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{CollectionOp, ExpiryOp, Keep, Key, NewId, Op, Step, StreamId, StreamOp, Transaction};
+use skein_data::{CollectionOp, Keep, Key, NewId, Op, Step, StreamId, StreamOp, Transaction};
 
 use crate::interpreter::Work;
 use crate::limits::{MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
@@ -131,10 +131,7 @@ impl<'a> Combination<'a> {
                 Keep::Newest(kept) => kept <= added,
                 Keep::From(kept_id) => kept_id > first_id,
             },
-            (_, Some(_)) => {
-                matches!(step.op, Op::Delete | Op::Set(_))
-                    || matches!(step.expiry_op(), Some(ExpiryOp::Set { .. }))
-            }
+            (_, Some(_)) => step.op.discards_value(),
             (_, None) => matches!(step.op, Op::Flush),
         };
         self.traits.adds_entries && plan.steps().iter().any(|step| removes(step) || replaces(step))

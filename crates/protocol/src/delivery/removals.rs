@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use skein_data::{Blob, CollectionOp, ExpiryOp, Keep, Op, Part, StreamId, StreamOp, View};
+use skein_data::{Blob, CollectionOp, Keep, Op, Part, StreamId, StreamOp, View};
 
 use super::proposing::Arrival;
 use super::{Env, Scheduler};
@@ -64,8 +64,7 @@ fn removes_last(op: &Op, last_id: StreamId, added: &mut u64) -> bool {
             StreamOp::Delete(ids) => return ids.iter().any(|&id| id >= last_id),
             _ => None,
         },
-        Op::Expiry(op) => return matches!(**op, ExpiryOp::Set { .. }),
-        op => return matches!(op, Op::Delete | Op::Set(_)),
+        op => return op.discards_value(),
     };
     trim.is_some_and(|trim| match trim.keep {
         Keep::Newest(kept) => kept <= *added,

@@ -79,7 +79,7 @@ impl Lifetimes {
                     Some(ticket),
                 ) => {
                     // A shard's time is in whole milliseconds.
-                    let shortest_us = (lifetime_ms - 1) * 1_000;
+                    let shortest_us = lifetime_ms.saturating_sub(1) * 1_000;
                     self.earliest_end_us.insert(key, self.asked[ticket as usize].0 + shortest_us);
                 }
                 (ExpiryOp::Expire(_), _) => {

@@ -120,6 +120,7 @@ fn every_kind_of_reader_gets_an_entry_that_the_next_command_removes() -> TestRes
         "XDEL {b} 1-1",
         "DEL {b}",
         "SET {b} text EX 9",
+        "EXPIRE {b} 0",
         "XADD {b} MAXLEN 1 2-1 f second",
         "XADD {b} MINID 2 2-1 f second",
     ] {
@@ -225,4 +226,16 @@ fn a_paused_reader_in_a_group_gets_a_removed_entry() {
     clients.cluster.world.pause(node("s1b").unwrap(), 100 * DELAY_US);
     clients.time_ms(&[ADD, "XTRIM {b} MAXLEN 0"], 200).unwrap();
     assert!(!clients.sessions.replies(reader).is_empty(), "the reader has missed it");
+}
+
+#[test]
+#[should_panic(expected = "the reader has missed it")]
+fn a_reader_in_a_group_gets_a_removed_entry_that_is_not_the_newest() {
+    check_reader_gets_first_entry(IN_GROUP, &[ADD, "XADD {b} 2-1 f second", "XTRIM {b} MAXLEN 1"]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the reader has missed it")]
+fn a_reader_in_a_group_gets_an_entry_of_a_stream_that_is_renamed() {
+    check_reader_gets_first_entry(IN_GROUP, &[ADD, "RENAME {b} {b}x"]).unwrap();
 }
