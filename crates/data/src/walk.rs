@@ -134,8 +134,19 @@ impl WalkResult {
     /// Takes in the next leg.
     pub fn extend(&mut self, leg: Self) {
         (self.next, self.count) = (leg.next, self.count + leg.count);
+        self.deadlines_ms.extend(leg.deadlines_ms.iter().map(|&(at, ms)| (self.keys.len() + at, ms)));
         self.keys.extend(leg.keys);
         self.due.extend(leg.due);
+    }
+
+    /// Puts its keys in the order of their names, so that two stores' walks can be compared.
+    pub fn sort_keys(&mut self) {
+        let found = self.keys.clone();
+        self.keys.sort_by(|a, b| a.0.cmp(&b.0));
+        for (at, _) in &mut self.deadlines_ms {
+            *at = self.keys.partition_point(|(name, _)| *name < found[*at].0);
+        }
+        self.deadlines_ms.sort_unstable();
     }
 
     /// Takes in the outputs of that read. A key that is still there has been renewed meanwhile.

@@ -118,7 +118,7 @@ impl History {
         while walked.next < end {
             walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, 0)?);
         }
-        walked.keys.sort_by(|a, b| a.0.cmp(&b.0));
+        walked.sort_keys();
         assert_eq!(walked, state.walk(&whole, end, 0));
         let (found, mut expected) = (reader.due(KEYS, usize::MAX, || ())?, state.due(KEYS));
         expected.retain(|due| found.contains(due) || !is_stale(&due.entry(), state));

@@ -17,7 +17,7 @@ impl Rig {
                 self.reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, now_ms).unwrap(),
             );
         }
-        walked.keys.sort_by(|a, b| a.0.cmp(&b.0));
+        walked.sort_keys();
         walked.due.sort();
         assert_eq!(walked, self.model.walk(&whole, end, now_ms));
 
