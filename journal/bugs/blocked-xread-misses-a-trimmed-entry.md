@@ -1,6 +1,6 @@
 # A blocked `XREAD` misses an entry that is trimmed at once
 
-Status: open for an entry that comes and goes in one transaction, for a slow reader in a group or of several streams, and through a fault or a move. Otherwise fixed at level 3.
+Status: open for an entry that comes and goes in one transaction, for some readers in a group or of several streams, and through a fault or a move. Otherwise fixed at level 3.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ So it takes effect just before the removal. The leader confirms its leadership a
 On real processes the reader then got all of 54 entries, against 18 before. That costs a removal one read for each id at which readers wait, and the leader up to 32 MiB.
 
 A flush now reads the streams too, and so does a shard that decides a script last. A model testing clients found the second gap: its reader missed 19 of 20 entries.
-In a pipeline, a `FLUSHALL`, a `SET` with options, and an `XADD` whose trim would remove an entry of its own transaction now also begin a new one.
+In a pipeline, a `FLUSHALL`, a `SET` with options, an `EXPIRE` of 0, and an `XADD` whose trim would remove an entry of its own transaction now also begin a new one.
 
 ## Readers that cannot be answered from the past
 
@@ -31,6 +31,7 @@ A part that could remove a stream's newest entry now [waits at the leader](../..
 
 That costs the removal its readers' attempts, or up to two stall timeouts, which are 24 ms on a calm shard. A part of several shards waits for one. A leader lets parts wait for a tenth of its time at most, after a first half second.
 In the simulator, 1,500 of `XADD … MAXLEN 1` beside five readers took 13.9 s in place of 12.0 s.
+On real processes and an overloaded machine, three kinds of reader got 106 of 108 entries before a pipelined `XTRIM`, `MAXLEN` or `FLUSHALL`, against 12 before.
 
 | Option | Why not |
 | --- | --- |
@@ -42,7 +43,9 @@ In the simulator, 1,500 of `XADD … MAXLEN 1` beside five readers took 13.9 s i
 
 - **A slow reader in a group, or of several streams.** A paused node is as silent as a dead one, so the removal must go ahead without it. If the leader took the entry in its name, a consumer that has gone would get it.
 - **A failover or a move.** A result is only in the leader's memory. To survive those, every waiter would have to be in the log.
-- **Pipelined scripts, and a pipeline that is behind.** Their units share a transaction, in which the entry comes and goes.
+- **Pipelined scripts, and a pipeline that is behind.** Their units share a transaction, in which the entry comes and goes. An attempt ended the transaction there too, and after any script with an `XADD`.
+  The readers got their entries. But of a pipeline of 4,000 such commands only 1,947 ran before the rest were refused for their age, and of 4,000 scripts 999. All run now.
+- **A removal that does not wait, for a reader in a group or of several streams.** That is one which leaves the newest entry, an `EXPIREAT` in the past, or a `RENAME`. A model testing the fix found the first and the last, and no fix was tried.
 
 ## Tests
 

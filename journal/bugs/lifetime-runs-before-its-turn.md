@@ -40,4 +40,7 @@ If several shards give one, it now also takes four, or seven in place of six wit
 
 ## Attempts that failed
 
+For a decider, the other shard made an offer in place of its vote, valid for as long as a turn is not late. That passed the open test. But a late decider then had to vote on a stale run, and at a hot key every turn is late if the other shard commits slowly.
+In 2 s of the simulator, 32 clients completed 9,295 such scripts in place of 9,316. With that shard's followers 10 ms further away it was 78 in place of 3,778, and with 20 ms 9 in place of 2,400, with 7 refusals.
+
 Without the 0.1%, writes with lifetimes of 15 minutes were dated on links of 200 ms, and `a_dated_read_of_two_shards_is_answered_over_very_slow_links` failed.
