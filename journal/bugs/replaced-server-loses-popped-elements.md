@@ -39,4 +39,6 @@ At first the ports always opened again. A model testing that killed the successo
 
 At first a healer's claim counted too. An existing test showed a returned server closed for as long as a peer was down, though the healer puts its successor off for that long.
 
+A model testing the claim killed a local `replace --now` during its wait, before the folder had the successor. The old server stayed closed, and `--cancel` found nothing. It now withdraws such a claim, as `the_claim_of_a_command_that_was_killed_can_be_cancelled` tests. In a deployment that gap lasts milliseconds, and only repeating the command ends it.
+
 Closing clients when the old server learns that it has been replaced was not built: its peers learn that at the same time, and shut it out. A request from the command would not have outlasted a restart.

@@ -180,6 +180,27 @@ fn below_level_3_a_server_takes_clients_again_if_its_successor_dies() {
 }
 
 #[test]
+fn the_claim_of_a_command_that_was_killed_can_be_cancelled() {
+    let cluster = Cluster::start(1);
+    let remote = RemoteCluster::load(cluster.local.dir()).unwrap();
+    let (place, status) =
+        (remote.config.find("s0b").unwrap().0, cluster.wait_until(ClusterStatus::is_healthy));
+    let claim_and_die = |server: &_| {
+        remote.claim(&status, place, server, None).unwrap();
+        Err(skein_cluster::Error::ShardUnavailable(0))
+    };
+    assert!(
+        cluster
+            .local
+            .start_successor("s0b", None, None, skein_cluster::Start::InPlace, claim_and_die)
+            .is_err()
+    );
+    cluster.wait_until_logged("s0b", &["closes its client ports"]);
+    succeeds(&mut skein(cluster.local.dir(), "replace s0b --cancel"));
+    cluster.wait_until_logged("s0b", &["takes clients again"]);
+}
+
+#[test]
 fn a_replacement_ends_with_an_error_if_its_shard_is_removed() {
     let mut cluster = Cluster::start(2);
     let learner = cluster.add_learner("s1b");

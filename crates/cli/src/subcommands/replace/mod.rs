@@ -98,9 +98,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             }
             Ok(cluster.withdraw_claim(&status, place, learner)?)
         }
+        None if args.cancel && LocalCluster::is_in(&args.dir) => cancel_unlisted(&args, place),
         None if args.cancel => {
             let claim = status.shards.get(place.shard.into()).and_then(|shard| shard.needless_claim());
-            let Some(claim) = claim.filter(|(at, _)| *at == place && !LocalCluster::is_in(&args.dir)) else {
+            let Some(claim) = claim.filter(|(at, _)| *at == place) else {
                 bail!("{} has no learner, so there is nothing to cancel", args.node)
             };
             say!("{}.", cluster.give_up_spare(Some(&args.dir), &status, &claim)?);
@@ -221,7 +222,7 @@ fn begin_here(args: &Args, place: NodeId, start: Start, approve: Approve) -> any
         skein_cluster::retire_predecessors(&args.dir, &[place])?;
         let NodeConfig { id, client, .. } = cluster.config().node(place);
         say!(
-            "{id} has started at {client}, in {}'s place. `skein status` shows when it has caught up.",
+            "{id} has started at {client}, in {}'s place. Run the command again to wait until it has caught up, and give it the recent changes for feeds and backups.",
             args.node
         );
     }
@@ -382,6 +383,27 @@ fn hand_down_changes(cluster: &RemoteCluster, place: NodeId) {
             "warning: {id} lacks the recent changes for feeds and backups, so run the command again: {error:#}\n"
         );
     }
+}
+
+/// Withdraws the claim of a command that was killed before it wrote the folder. Only a local cluster has no other copy that could list
+/// the successor.
+fn cancel_unlisted(args: &Args, place: NodeId) -> anyhow::Result<()> {
+    let _lock = lock_folder(&args.dir, place)?;
+    let cluster = load(args, place)?;
+    let status = status_of(&cluster, place, TIMEOUT)?;
+    let shard = &status.shards[usize::from(place.shard)];
+    let is_operators = shard.succession().claim.is_some_and(|claim| !claim.is_of_healer);
+    let is_unlisted = |server: &NodeConfig| {
+        cluster.config.servers().all(|(at, it)| at != place || it.generation < server.generation)
+    };
+    let Some((_, server)) =
+        shard.claimed().filter(|(at, it)| is_operators && *at == place && is_unlisted(it))
+    else {
+        bail!("{} has no learner, so there is nothing to cancel", args.node)
+    };
+    cluster.withdraw_claim(&status, place, &server)?;
+    say!("Cancelled. {} had never started.", server.id);
+    Ok(())
 }
 
 fn cancel(args: &Args, learner: &NodeConfig) -> anyhow::Result<()> {

@@ -49,6 +49,22 @@ fn a_feed_a_backup_and_idle_clients_follow_the_replacement_of_every_server() {
 
 #[test]
 fn a_cursor_outlasts_the_replacement_of_every_server_from_snapshots() {
+    replace_every_server_from_snapshots(&[""]);
+}
+
+#[test]
+fn a_cursor_outlasts_replacements_without_learners_that_are_run_twice() {
+    replace_every_server_from_snapshots(&[" --now", ""]);
+}
+
+#[test]
+#[should_panic(expected = "Disconnected")]
+fn a_cursor_outlasts_replacements_without_learners_that_are_run_once() {
+    replace_every_server_from_snapshots(&[" --now"]);
+}
+
+/// Runs the command for each server with each of these options.
+fn replace_every_server_from_snapshots(runs: &[&str]) {
     let (cluster, runtime) = (Cluster::start(1), Runtime::new().unwrap());
     let source = runtime.block_on(Source::connect([&cluster.node("s0a").client], None)).unwrap();
     let cursor = runtime.block_on(source.now()).unwrap();
@@ -56,7 +72,10 @@ fn a_cursor_outlasts_the_replacement_of_every_server_from_snapshots() {
     pad(&cluster, "pad", 120);
     crate::limits::restart_all(&cluster);
     for id in cluster.ids() {
-        succeeds(&mut skein(cluster.local.dir(), &format!("replace {id}")));
+        runs.iter()
+            .for_each(|how| _ = succeeds(&mut skein(cluster.local.dir(), &format!("replace {id}{how}"))));
+        let now = LocalCluster::open(cluster.local.dir()).unwrap();
+        now.wait_until(TIMEOUT, ClusterStatus::is_healthy).unwrap();
     }
     let mut feed = Lines::of(&mut skein(cluster.local.dir(), &format!("feed --from {cursor}")));
     assert_eq!(feed.transaction(), json!([set("seat", "ann")]));

@@ -95,7 +95,7 @@ fn assert_no_write_is_lost(mut cluster: UncheckedCluster, shards: u16) {
     });
     let founding = SlotMap::even(shards);
     let name = (0..).map(|it| format!("n{it}")).find(|name| founding.shard_of(name.as_bytes()) == 0);
-    let step = Step { position: 0, key: Key::data(name.unwrap()), op: Op::Add(1) };
+    let step = Step { position: 0, key: Key::data(name.expect("some key is there")), op: Op::Add(1) };
     let add =
         |op| Prepared::new(Transaction { steps: vec![Step { op, ..step.clone() }], token: None }, &founding);
     let tickets = Vec::from_iter((0..1_000).map(|_| {
