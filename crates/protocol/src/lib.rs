@@ -51,7 +51,8 @@ mod waiters;
 mod warming;
 
 pub use admission::{Admission, TURN_REQUESTS};
-pub use effect::{Effect, Event, Heard, ScanChunk, Ticket};
+pub use channels::CensusInput;
+pub use effect::{Effect, Event, Findings, Heard, ScanChunk, Ticket};
 pub use fetch::{Fetch, Fetched};
 pub use group::Finding;
 use inspection::Pending;

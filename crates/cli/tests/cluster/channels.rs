@@ -62,19 +62,42 @@ fn a_node_that_is_cut_off_from_a_channels_shard_disconnects_those_subscribers() 
     assert_eq!(served.receive().unwrap(), Reply::Array(vec![text("message"), text("a"), text("later")]));
 }
 
-/// See `journal/bugs/publish-counts-only-one-nodes-subscribers.md`.
+/// A busy machine can keep a node from answering in time, so each count may take several tries. The simulator's tests allow only one.
 #[test]
-#[should_panic(expected = "a subscriber was not counted")]
 fn publish_counts_the_subscribers_of_other_nodes() {
-    let cluster = Cluster::start(1);
-    let mut subscriber = cluster.connect("s0b");
-    subscriber.call("SUBSCRIBE b").unwrap();
-    assert_eq!(cluster.ask("s0a", &["PUBLISH b hello"]), Reply::Integer(1), "a subscriber was not counted");
+    let cluster = Cluster::start(2);
+    let names = Vec::from_iter((0..2_000).map(|number| format!("{number:020}")));
+    let subscribers = [
+        ("s0b", "SUBSCRIBE b"),
+        ("s1c", "PSUBSCRIBE b*"),
+        ("s1b", &format!("SUBSCRIBE {}", names.join(" "))),
+    ]
+    .map(|(id, command)| {
+        let mut subscriber = cluster.connect(id);
+        subscriber.call(command).unwrap();
+        subscriber
+    });
+    let counts = Reply::Array(names.iter().flat_map(|name| [text(name), Reply::Integer(1)]).collect());
+    for (command, reply) in [
+        ("PUBLISH b hello", Reply::Integer(2)),
+        ("EVAL return(redis.call([[PUBLISH]],[[b]],1)) 0", Reply::Integer(2)),
+        ("PUBSUB NUMPAT", Reply::Integer(1)),
+        ("PUBSUB CHANNELS 0*", Reply::Array(names.iter().map(text).collect())),
+        (&format!("PUBSUB NUMSUB {}", names.join(" ")), counts),
+    ] {
+        for id in cluster.ids() {
+            eventually("every subscriber to be counted", || cluster.ask(id, &[command]) == reply);
+        }
+    }
+    cluster.fault(Fault::Kill, "s1c");
+    eventually("a dead node to be left out", || cluster.ask("s0a", &["PUBLISH b 1"]) == Reply::Integer(1));
+    drop(subscribers);
+    eventually("nobody to be counted", || cluster.ask("s0a", &["PUBLISH b 2"]) == Reply::Integer(0));
 }
 
 #[test]
-fn each_node_counts_its_own_subscribers_and_all_get_the_message() {
-    let cluster = Cluster::start(1);
+fn below_level_3_each_node_counts_its_own_subscribers_and_all_get_the_message() {
+    let cluster = Cluster::start_like(Spec { level: Some(Level::GROUPS), ..Spec::default() }, 1);
     let mut subscriber = cluster.connect("s0b");
     subscriber.call("SUBSCRIBE b").unwrap();
     for (id, count) in [("s0a", 0), ("s0b", 1), ("s0c", 0)] {

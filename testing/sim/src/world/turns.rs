@@ -288,6 +288,7 @@ impl World {
                 unreachable!("these are never queued")
             }
             Input::Disk(event) => event.deliver(replica),
+            Input::Census(input) => replica.handle_census(input),
             Input::Listen(client, slots) => replica.listen(client, slots),
             Input::Wait((waiter, keys)) => replica.handle_wait(waiter, keys),
             Input::WalkStopped(rest) => replica.handle_walk_stopped(&rest),
