@@ -7,14 +7,21 @@ Status: open, though Redis promises no more. The manual lists it, and a model re
 A cluster-mode client scans each master in turn. If it has finished with a shard, that shard is removed, and it then scans the shard that inherits its share, it gets those keys twice.
 Without a `cluster_port`, it gets every key from every master.
 
-## Why it is hard
+## Why no fix is possible at the configured addresses
 
-The heir sees `SCAN 0`, perhaps on a new connection. A client that fetched its map after the removal sends the same bytes, and would miss keys unless it got the inherited ones.
-Likewise a node without a second port cannot tell a cluster-mode client's `SCAN` from an ordinary one. A repeated key is the lesser harm, and the manual of Redis's `SCAN` says that an element may be returned several times, which applications must handle.
+Take a key that the removed shard showed. Client A has read it there, keeps its map, and goes on with the other masters, at any later time. Client B fetches its map after the removal.
 
-A cursor could record the shares with which it began, which would help a scan that is already under way at the heir. But a client that goes on after the removed shard's error would then miss keys.
+1. B must get the key from some address in its map, starting from `SCAN 0` on a new connection.
+2. A's map can name that same address: any replica may have led when A fetched it.
+3. A sends the same bytes there, and may use a new connection too. So it gets the same replies, and the key twice.
 
-That is no proof for the first case. The new map could name the heir at another address, so that the two clients' bytes differ. It would take a further port on every node for each removal, and was not built.
+Refusing both helps only for as long as B can wait, and A's pause has no bound. Only step 2 can be avoided, by an address that no earlier map has named: a further port at each of the heir's nodes for every removal,
+kept for good. Deployments open the ports that the manual lists, so their cluster-mode clients would lose that whole shard. That was not built.
+
+Without a `cluster_port`, an ordinary client takes B's place. It needs every key from the one address at which a cluster-mode client sends the same `SCAN 0`.
+
+A cursor could record the shares with which it began, which would help only a scan that is already under way at the heir. A client that goes on after the removed shard's error would then miss keys, so that was not built either.
+A repeated key is the lesser harm, and Redis's `SCAN` allows it.
 
 ## Test
 

@@ -73,12 +73,15 @@ fn a_saved_rejection_can_fit_two_commands_and_stays_a_rejection() {
 #[test]
 fn a_saved_rejection_that_fits_two_commands_names_neither() {
     for (commands, reply) in [
-        ("REQUIRE s EXISTS; REQUIRE s ABSENT", "-DECLINED a requirement is not met"),
+        ("REQUIRE s EXISTS; REQUIRE s ABSENT; REQUIRE s EXISTS", "-DECLINED a requirement is not met"),
         (
-            "EVAL return(1) 0; EVAL redis.call([[REQUIRE]],[[s]],[[ABSENT]]) 0",
+            "EVAL return(1) 0; EVAL redis.call([[REQUIRE]],[[s]],[[ABSENT]]) 0; EVAL return(1) 0",
             "-DECLINED a requirement is not met",
         ),
-        ("INCR n; INCR owner", "-EXECABORT Transaction discarded because of: value is not an integer"),
+        (
+            "INCR n; INCR owner; INCR n",
+            "-EXECABORT Transaction discarded because of: value is not an integer",
+        ),
         ("GET owner; REQUIRE s ABSENT", "-DECLINED 3 "),
     ] {
         for saved_at in levels() {
