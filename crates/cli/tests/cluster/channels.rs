@@ -16,6 +16,7 @@ fn a_subscriber_misses_nothing_beside_a_slow_one_while_its_channel_moves_and_its
             Reply::Array(vec![text("subscribe"), text("b"), Reply::Integer(1)])
         );
     }
+    let mut is_left_out = false;
     for number in 0..1_000 {
         match number {
             300 => cluster.fault(Fault::Kill, &cluster.replicas(0)[0]),
@@ -23,7 +24,11 @@ fn a_subscriber_misses_nothing_beside_a_slow_one_while_its_channel_moves_and_its
             _ => {}
         }
         let message = format!("{number:060000}");
-        assert!(matches!(cluster.ask("s1c", &[format!("PUBLISH b {message}")]), Reply::Integer(0)));
+        let began = std::time::Instant::now();
+        let count = cluster.ask("s1c", &[format!("PUBLISH b {message}")]);
+        // Their node may be left out only once it has kept a count waiting.
+        is_left_out = count == Reply::Integer(0) && (is_left_out || began.elapsed().as_millis() >= 500);
+        assert!(is_left_out || matches!(count, Reply::Integer(1 | 2)), "{number}: {count:?}");
         assert!(
             quick.receive().unwrap() == Reply::Array(vec![text("message"), text("b"), text(message)]),
             "{number}"

@@ -49,8 +49,7 @@ const HELD_OUTPUT_BYTES: usize = 1 << 10;
 /// A map of requests with a larger capacity than this is shrunk once it is mostly empty.
 const KEPT_ASYNC_UNITS: usize = 256;
 
-/// Names a request within its session. A script uses one for all its runs, and `KEYS` for all its pages. A count of
-/// subscribers has that of its transaction. No other is used twice.
+/// Names a request within its session. A script uses one for all its runs, and `KEYS` for all its pages. No other is used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
@@ -75,7 +74,7 @@ pub enum Request {
     },
     /// Hear the channels of these slots, and then call [`Session::on_listening`].
     Listen(Vec<std::ops::RangeInclusive<u16>>),
-    /// Put this to the other nodes that listen, and call [`Session::on_counted`].
+    /// Put this to the other nodes that listen, and call [`Session::on_counted`]. If a transaction waits for it, it has that one's id.
     Count(Box<Question>),
 }
 
