@@ -338,9 +338,7 @@ impl World {
             Input::DepositSeal => _ = replica.deposit_seal(),
             Input::Leave => replica.leave(),
             Input::Promote => replica.promote(),
-            Input::OperatorCommand => {
-                operator_command.into_iter().for_each(|operator_command| operator_command.give(replica))
-            }
+            Input::OperatorCommand => operator_command.into_iter().for_each(|command| command.give(replica)),
         }
     }
 }
