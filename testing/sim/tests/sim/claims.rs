@@ -82,7 +82,7 @@ fn a_draining_server_leads_if_no_other_can_and_its_successor_is_silent() -> Test
         let (leader, other) =
             if shard.0.world.leader(0) == Some(node("s0b")?) { ("s0b", "s0c") } else { ("s0c", "s0b") };
         for from in [leader, name] {
-            shard.0.world.cut(node(from)?, node(other)?, 300 * DELAY_US);
+            shard.0.world.cut(node(from)?, node(other)?, 500 * DELAY_US);
         }
         shard.write(leader)?;
         shard.0.world.crash(node(leader)?, 0);

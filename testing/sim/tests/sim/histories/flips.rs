@@ -24,9 +24,13 @@ fn is_news(message: &Message) -> bool {
     matches!(message, Message::Routing(Routing::Gossip(_) | Routing::Roster(_)))
 }
 
-/// Has `leader` give the slots that were shard 0's to the shard `to`, and returns the moves as soon as `witness` has heard of that.
-fn move_slots(cluster: &mut UncheckedCluster, leader: NodeId, to: u16, witness: NodeId) -> MapChanges {
-    let last = cluster.replica(leader).slot_map().range_of(0).last;
+/// Has `leader` give the slots up to `last` to the shard `to`, and returns the moves as soon as `witness` has heard of that.
+fn move_slots(
+    cluster: &mut UncheckedCluster,
+    leader: NodeId,
+    (last, to): (u16, u16),
+    witness: NodeId,
+) -> MapChanges {
     cluster
         .replica(leader)
         .move_slots(MoveOrder { first: 0, last, to, bytes_per_s: u64::MAX })
@@ -47,7 +51,8 @@ fn leave_in_doubt(
     let (mut cluster, leader) = (UncheckedCluster::new(settings), nodes(sound, "a")[0]);
     write(&mut cluster, A, "sold", 1);
     cluster.loses = loses;
-    let moves = move_slots(&mut cluster, A, 1, leader);
+    let last = cluster.replica(A).slot_map().range_of(0).last;
+    let moves = move_slots(&mut cluster, A, (last, 1), leader);
     cluster.isolated.insert(leader);
     (cluster, moves)
 }
@@ -171,7 +176,8 @@ fn a_source_takes_no_write_if_its_forced_target_had_passed_the_slots_on() {
     let (mut cluster, _) = leave_in_doubt(settings(3), 1, |_| false);
     cluster.isolated = nodes(0, "abc").into_iter().collect();
     cluster.run(3_000);
-    let moves = move_slots(&mut cluster, nodes(1, "a")[0], 2, nodes(2, "b")[0]);
+    // The source then has two ranges to adopt, one after the other.
+    let moves = move_slots(&mut cluster, nodes(1, "a")[0], (0, 2), nodes(2, "b")[0]);
     start_empty(&mut cluster, 1, &moves);
     cluster.run(3_000);
     cluster.isolated = [A].into();
