@@ -77,7 +77,8 @@ impl Scheduler {
 
     /// When the slots are known to have gone to the target, if this is an undecided flip of the shard's move that can have had that timestamp.
     fn known_epoch(&self, open: &Open, env: &Env) -> Option<Timestamp> {
-        let handover = self.flipped(open)?;
+        // No attempt is decided without this shard's vote.
+        let handover = self.flipped(open).filter(|_| !open.may_be_abandoned())?;
         let hint = env.cx.settings.slots.range_of(handover.first);
         let fits = match open.progress.phase() {
             Phase::Final(timestamp) => *timestamp == hint.epoch,

@@ -44,6 +44,35 @@ fn stop_shard(cluster: &mut TestCluster, shard: u16, for_us: u64) -> TestResult 
     cluster.run(500 * DELAY_US)
 }
 
+/// The target's first leader proposes a flip that its followers never get. It then hears that a later attempt has moved the slot.
+#[test]
+fn a_deposed_leader_does_not_take_its_own_attempt_for_the_flip() -> TestResult {
+    for mute_delays in (200..1_000).step_by(50) {
+        let mut settings = settings(2);
+        (settings.timing.quorum_us, settings.timing.refuse_us) = (5_000 * DELAY_US, 5_000 * DELAY_US);
+        let (mut cluster, deposed) = (TestCluster::new(settings)?, node("s1a")?);
+        cluster.call("s0a", "set x0 a")?;
+        order(&mut cluster, "s0a", "x0", 1)?;
+        cluster.run_until("s0a", "action: Flip")?;
+        for other in cluster.world.nodes().filter(|&other| other != deposed) {
+            let is_peer = other.shard == deposed.shard;
+            cluster.world.cut(deposed, other, if is_peer { 3_000 } else { mute_delays } * DELAY_US);
+            cluster.world.cut(other, deposed, if is_peer { 3_000 * DELAY_US } else { 0 });
+        }
+        cluster.run(2 * DELAY_US)?;
+        let conditions = skein_sim::world::Conditions::exact(DELAY_US);
+        cluster.world.set_conditions(conditions.clone().losing("part"));
+        cluster.run_until("s0a", ": refused")?;
+        cluster.world.set_conditions(conditions);
+        cluster.run(8_000 * DELAY_US)?;
+        ensure(
+            owner(&cluster, "s1a", "x0")? == 1 && cluster.call("s1a", "get x0")? == text("a"),
+            mute_delays,
+        )?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_target_records_changes_although_every_tick_is_lost() -> TestResult {
     let conditions = skein_sim::world::Conditions::exact(DELAY_US).losing("tick");
