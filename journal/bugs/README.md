@@ -85,6 +85,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A folder from before a restore supplied the patch for a damaged table](abandoned-folder-repairs-tables.md)
 - [A replica that lagged behind a restore installed the snapshot of an abandoned folder](lagging-replica-installs-abandoned-snapshot.md)
 - [A copy of the operator's folder started a cluster a second time](old-marker-bootstraps-empty-disks-again.md)
+- [A sound shard lost a move's rows or writes if it missed the forced shard's news](forced-shards-news-of-a-flip-is-lost.md)
 
 ## Files were destroyed
 
@@ -210,6 +211,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Replaying the feed dropped the deleted pending entries of a copied stream](feed-drops-deleted-pending-entries.md)
 - [A cluster port with two shares showed keys between them](heir-repeats-keys-between-its-shares.md)
 - [A node that has not heard of a removal omits that shard's keys on its cluster port](stale-heir-omits-a-removed-shards-share.md)
+- [Feeds and backups overlooked the forced recovery of a shard that got its first slots after their cursor](reader-overlooks-a-forced-target.md)
+- [A script's `KEYS` listed all shards at a cluster port](script-keys-ignores-the-cluster-port.md)
 
 ## Security holes
 
@@ -351,6 +354,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A rebalance of 110 shards drowned in its own polls](rebalance-floods-a-large-cluster-with-polls.md)
 - [A running move said that a shard had no leader once a successor led it](move-overlooks-successors.md)
 - [A new node said that an upgrade had not been finalized](new-node-denies-the-clusters-level.md)
+- [A pipeline that a move had split locked a healthy shard's key](moved-pipeline-locks-a-healthy-key.md)
 
 ## Requests never ended, or took too long
 
@@ -445,6 +449,16 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A node that was cut off kept its subscribers, who heard nothing](cut-off-node-keeps-its-subscribers.md)
 - [A failover can disconnect a subscriber that keeps up](failover-disconnects-subscribers.md)
 - [A script got a permanent error for a lifetime that was not at fault](sound-lifetime-is-blamed.md)
+- [One `skein replace` of a dead server hands down no changes](first-replace-hands-down-no-changes.md)
+- [Healing all servers of a shard lost its recent changes](healer-hands-down-no-changes.md)
+- [A partial copy of a removed shard's change log stalled feeds and backups](partial-inherited-log-stalls-readers.md)
+- [A script's `KEYS` was refused for writes that create no key](pops-of-missing-keys-spoil-a-scripts-list.md)
+- [A removed shard's change log was lost by a second removal, or by a replacement](removed-shards-changes-are-left-behind.md)
+- [A script can get a permanent error for a lifetime that it has replaced](replaced-lifetime-is-blamed.md)
+- [A script got the error of a `KEYS` call that it never makes](script-fails-for-a-search-that-it-never-makes.md)
+- [A script's `KEYS` failed if the matching keys had large values](scripts-keys-fails-for-large-values.md)
+- [A part whose keys are slow to read passes for lost](slow-prefetch-passes-for-a-lost-part.md)
+- [A pipelined blocking command is refused before its timeout](withdrawn-pop-is-refused-early.md)
 
 ## Misleading reports, and small ones
 
@@ -493,3 +507,5 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A storage seed did not replay](storage-seed-does-not-replay.md)
 - [The simulator's model of a disk forgot an interrupted founding](model-forgets-an-interrupted-founding.md)
 - [A restore that had finished was reported as failed](finished-restore-is-called-failed.md)
+- [`skein replace` panicked if its shard was removed, and a long move reported 0 bytes](replace-panics-and-move-reports-nothing.md)
+- [A deposed leader took its own attempt for the flip that was decided](deposed-leader-takes-its-attempt-for-the-flip.md)
