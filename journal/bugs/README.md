@@ -212,7 +212,6 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A cluster port with two shares showed keys between them](heir-repeats-keys-between-its-shares.md)
 - [A node that has not heard of a removal omits that shard's keys on its cluster port](stale-heir-omits-a-removed-shards-share.md)
 - [Feeds and backups overlooked the forced recovery of a shard that got its first slots after their cursor](reader-overlooks-a-forced-target.md)
-- [A script's `KEYS` listed all shards at a cluster port](script-keys-ignores-the-cluster-port.md)
 
 ## Security holes
 

@@ -23,7 +23,7 @@ Otherwise the shard looks dead to all replicas of the node's own, and a subscrib
 
 ## Test
 
-`a_node_that_is_cut_off_disconnects_its_subscribers` in `crates/cli/tests/cluster/channels.rs`, and the test after it. The three tests that use `disconnected_by` in `testing/sim/tests/sim/channels/mod.rs`.
+`a_node_that_is_cut_off_disconnects_its_subscribers` in `crates/cli/tests/cluster/channels.rs`, and the test after it. The three tests that use `disconnected_by` in `testing/sim/tests/sim/channels.rs`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Elections in a row get contending requests refused
 
-Status: fixed for a few contenders that need the same shards, on disks that save within 70 ms. Open for others. A model found it while tracing [a failure in CI](ended-doubt-refuses-a-free-key.md).
+Status: open, except for a few contenders that need the same shards, on disks that save within 70 ms. A model found it while tracing [a failure in CI](ended-doubt-refuses-a-free-key.md).
 
 ## How it showed
 

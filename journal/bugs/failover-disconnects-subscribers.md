@@ -18,7 +18,7 @@ Reading them back from the log would not do. The log is dropped at a checkpoint 
 
 ## Test
 
-`messages_that_a_restarted_leader_lacks_come_from_another_replica` and `a_subscriber_is_disconnected_if_no_running_replica_has_its_messages`, in `testing/sim/tests/sim/channels/mod.rs`.
+`messages_that_a_restarted_leader_lacks_come_from_another_replica` and `a_subscriber_is_disconnected_if_no_running_replica_has_its_messages`, in `testing/sim/tests/sim/channels.rs`.
 
 `each_message_comes_once_and_in_order_through_failovers_and_moves` let one subscriber in eight be disconnected, and now allows none in its 40 seeds. In 400 seeds, 6 of 800 still were.
 Each time all three replicas of one shard had been restarted within two seconds, while the subscriber's node was paused again and again. No process had those messages any more.

@@ -1,10 +1,10 @@
-# `PUBLISH` and `PUBSUB` counted only one node's subscribers
+# `PUBLISH` and `PUBSUB` count only one node's subscribers
 
-Status: fixed from level 3, for the nodes that the channel's leader can reach. The manual listed it, and a model reproduced it.
+Status: open. The manual lists it, and a model reproduced it.
 
-## How it showed
+## How it shows
 
-A client subscribed at one node, and another published at a second. The message arrived, but `PUBLISH` answered 0. So did `PUBSUB NUMSUB` and its relatives.
+A client subscribes at one node, and another publishes at a second. The message arrives, but `PUBLISH` answers 0. So do `PUBSUB NUMSUB` and its relatives.
 
 ## Cause
 
@@ -12,38 +12,28 @@ Only its own node knows of a subscription. A node asks a shard for the messages 
 
 ## Options
 
-| Design | Verdict |
-| --- | --- |
-| Ask every node | Not built. It links all nodes with all, and shards that share nothing would exchange messages |
-| Register each subscription at its leader | Not built. Every leader would hold and match every pattern, `UNSUBSCRIBE` would wait for it, and a successor would have to collect all again |
-| The leader asks the nodes that listen at its shard | Chosen. A shard keeps only a list of nodes |
+Redis Cluster counts in the same way, but a node's ordinary port claims to be a standalone server. It was first argued that no total is possible, since a node that is cut off looks the same whether its subscribers have stayed or left.
+That proves too little: one Redis also counts a subscriber that has silently gone.
 
-## Fix
+Two other designs were only weighed.
 
-A node with subscribers tells every replica of their shards so, four times a second. Before a transaction with a `PUBLISH` leaves, its node has the channel's leader ask those nodes. `PUBSUB` does the same.
-A script that lacks a count runs again with it. If the shard cannot be reached, the command is refused.
+- Asking every node makes each `PUBLISH` wait for the slowest node of the cluster, and fail with any that is down.
+- Registering each subscription at its channel's leader, and each pattern at all leaders, needs new messages behind a level. `UNSUBSCRIBE` would have to wait for the leader, and a new leader could not answer a `PUBLISH`
+  until every node had registered again or timed out.
 
-- A follower has the list already, so a failover loses nothing. A process answers nothing in its first 0.5 s, unless it is its shard's first leader. At first that one waited too, which made messages late in a new cluster.
-- For 3 s after a move, the former owner's listeners are asked as well.
-- A node that has not answered in 0.5 s is left out, and is not waited for again until it answers a probe in time or gets a new subscriber.
-- A question counts as its connection's memory. A leader queues at most 8 MiB of them, and large ones count against the links' budget for replies.
+## The attempt that failed
 
-## What is left
+In 43785e40 a node first had the channel's leader ask the nodes that listen there. The counts were right, but a model testing it found worse faults, so it was undone. These are single runs on 1 ms links:
 
-The subscribers of a node that is paused, overloaded or cut off from the leader for 0.5 s are not counted, although they may get the message later. No bounded wait can be exact: such a node looks like a dead one,
-whose subscribers have gone or moved. Likewise a leader that is cut off and has not stepped down gives its own clients too low a `PUBSUB` count.
+| | Without it | With it |
+| --- | --- | --- |
+| A block that publishes, while a subscriber's node of another shard is paused | 12 to 50 ms | 500 to 517 ms |
+| 10,000 pipelined `PUBLISH`es to names of 1 KB | 0.66 s | 26 s, and 4,821 refused |
+| Refused, of 30 publishing scripts beside a dead shard | 7 | 17 |
+| One `PUBLISH` | 7 ms | 12 ms |
 
-By reasoning, a node's first subscriber at a slot's new owner is missed while neither the asker nor the former leader has heard of the move. That was not staged.
+The second and third might be mended, and the tester would then have kept it. But the first lets one paused node stall other shards. Any exact count that is asked for must wait for a silent node.
 
-## Tests
+## Test
 
-`testing/sim/tests/sim/channels/census.rs`, and `channels::publish_counts_the_subscribers_of_other_nodes` on real processes.
-
-## Cost
-
-These follow from the design, and were not measured.
-
-- A `PUBLISH` takes a round trip to its leader first, and a second if another node listens. A listener that falls silent delays those under way by up to 0.5 s.
-- A script that uses the reply runs twice. One that calls `PUBLISH` as a statement pays nothing.
-- `PUBSUB` now needs its channels' shards, and `CHANNELS` all. Under `ASYNC` it holds up its connection's later commands until it is answered.
-- Each turn of a replica has three more comparisons.
+`channels::publish_counts_the_subscribers_of_other_nodes` is expected to fail.

@@ -1,6 +1,6 @@
 # The planned replacement of a live server lost popped elements
 
-Status: open with `--force`, for a server that comes back while the healer replaces it, and if the successor takes over in the first seconds after the old server has restarted. Otherwise fixed. Found by a model testing queues during operations. 0.2.0 has it too.
+Status: open with `--force`, for a server whose disk hangs and so never drains, for a server that comes back while the healer replaces it, and if the successor takes over in the first seconds after the old server has restarted. Otherwise fixed. Found by a model testing queues during operations. 0.2.0 has it too.
 
 ## How it showed
 

@@ -9,7 +9,6 @@ use skein_data::{Blob, ShardId, TokenUse, parse_integer};
 
 use crate::block::{Block, copy_words, size_of_words};
 use crate::error::{Error, ProtocolError};
-use crate::family::channel_list::ChannelList;
 use crate::family::channels::{self, Change, Effect};
 use crate::family::cluster::Topology;
 use crate::family::connection::Database;
@@ -137,10 +136,6 @@ impl Interpreter {
         self.client.visible_shard = Some(shard);
     }
 
-    pub fn visible_shard(&self) -> Option<ShardId> {
-        self.client.visible_shard
-    }
-
     pub fn is_between_units(&self) -> bool {
         self.block.is_none() && self.tag.is_none() && !self.lacks_multi
     }
@@ -206,12 +201,7 @@ impl Interpreter {
         }
     }
 
-    /// What is being prepared for a `PUBSUB`.
-    pub fn channel_list(&mut self) -> Option<&mut ChannelList> {
-        self.client.channel_list.as_deref_mut()
-    }
-
-    /// Returns false if this command, which has its turn, must wait for a new budget or for other nodes.
+    /// Returns false if the budget has run out before this command, which has its turn, may be interpreted.
     pub fn prepare(&mut self, words: Args, node: &dyn NodeInfo, budget_bytes: &mut isize) -> bool {
         self.client.prepare(words, node, budget_bytes)
     }
@@ -403,7 +393,7 @@ impl Interpreter {
                     }
                 }
             },
-            Action::Control(control) => return self.control(control, args, node),
+            Action::Control(control) => return self.control(control, args),
         }))
     }
 
@@ -440,7 +430,7 @@ impl Interpreter {
         Ok(Work::Run(plan, ReplyFormat::Command(shape)))
     }
 
-    fn control(&mut self, control: Control, args: Args, node: &dyn NodeInfo) -> Result<Option<Work>, Error> {
+    fn control(&mut self, control: Control, args: Args) -> Result<Option<Work>, Error> {
         Ok(Some(match (control, &mut self.block) {
             (Control::Async, block) => {
                 let id = parse_integer(args[0]).and_then(|id| u64::try_from(id).ok());
@@ -484,7 +474,7 @@ impl Interpreter {
             (Control::Watch, Some(_)) => self.non_fatal_error("WATCH inside MULTI is not allowed")?,
             (Control::Unwatch, _) => Work::Unwatch(OK),
             (Control::Once, block) => {
-                block.as_mut().expect("the table keeps ONCE inside blocks").queue_once(args, node)?;
+                block.as_mut().expect("the table keeps ONCE inside blocks").queue_once(args)?;
                 Work::Reply(QUEUED)
             }
             (Control::Outcome, _) => {

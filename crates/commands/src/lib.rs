@@ -15,7 +15,6 @@
 //! tokens, pipelining, limits, `COMMAND`) follows from those two.
 
 mod block;
-mod census;
 mod error;
 mod family;
 mod filter;
@@ -44,7 +43,6 @@ mod subscribers;
 mod survey;
 mod table;
 
-pub use census::{Answering, ChannelId};
 pub use node::{Member, NodeInfo};
 pub use session::{Request, RequestId, Session, SlowScript};
 pub use slow_log::{SLOW_US, SlowLog, SlowRequest};

@@ -12,7 +12,7 @@ use skein_data::{Blob, Glob, Map, SLOTS, slot_of};
 pub(crate) const MATCH_BYTES: usize = 32;
 
 /// The three families of subscriptions, whose names have nothing to do with each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Kind {
     Channel,
     Pattern,
@@ -20,10 +20,6 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
-    pub fn of_channel(is_sharded: bool) -> Self {
-        if is_sharded { Self::Sharded } else { Self::Channel }
-    }
-
     /// The slots of the channels that `name` stands for.
     pub fn slots(self, name: &[u8]) -> RangeInclusive<u16> {
         if self == Self::Pattern { 0..=SLOTS - 1 } else { slot_of(name)..=slot_of(name) }
@@ -97,16 +93,8 @@ impl Subscribers {
         self.read().by_name[kind as usize].keys().cloned().collect()
     }
 
-    /// The first name that passes the test, from this one on.
-    pub(crate) fn find_name(
-        &self,
-        kind: Kind,
-        from: &Blob,
-        mut test: impl FnMut(&Blob) -> bool,
-    ) -> Option<Blob> {
-        let tables = self.read();
-        let mut names = tables.by_name[kind as usize].range::<Blob, _>(from..).map(|(name, _)| name);
-        names.find(|name| test(name)).cloned()
+    pub(crate) fn patterns(&self) -> usize {
+        self.read().globs.len()
     }
 
     pub(crate) fn count(&self, kind: Kind, name: &[u8]) -> usize {
@@ -131,8 +119,6 @@ pub struct Search {
     /// The first of its subscribers that is left.
     client: u64,
     is_done: bool,
-    /// How many [`Search::total`] has found so far.
-    found: u32,
 }
 
 impl Search {
@@ -149,17 +135,6 @@ impl Search {
             None
         });
         count
-    }
-
-    /// How many there are in all, unless the budget runs out first. After that number it is ready for another channel.
-    pub(crate) fn total(
-        &mut self,
-        all: &Subscribers,
-        channel: Channel,
-        budget_bytes: &mut isize,
-    ) -> Option<u32> {
-        self.found += self.count(all, channel, budget_bytes);
-        self.is_done.then(|| std::mem::take(self).found)
     }
 
     /// More clients that get a message, once for each subscription, and with its pattern if it has one. Each costs `each_bytes`.
@@ -193,7 +168,7 @@ impl Search {
         mut take: impl FnMut(Option<&Blob>, &BTreeSet<u64>, u64, &mut isize) -> Option<u64>,
     ) {
         let (tables, from) = (all.read(), self.pattern.take());
-        let kind = Kind::of_channel(is_sharded);
+        let kind = if is_sharded { Kind::Sharded } else { Kind::Channel };
         let named = from.is_none().then_some((kind, name, None));
         let globs = tables.globs.range(from.clone().unwrap_or_default()..).take_while(|_| !is_sharded);
         for (kind, text, glob) in
@@ -223,41 +198,18 @@ impl Search {
 const EXCERPT_NAMES: usize = 64;
 const EXCERPT_BYTES: usize = 768;
 
-/// All the subscriptions that can match a channel whose name has a certain prefix, and is in certain slots.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// All the subscriptions that can match a channel whose name has a certain prefix.
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Excerpt {
     prefix: Blob,
     is_sharded: bool,
-    pub slots: RangeInclusive<u16>,
     /// Each name, whether it is a pattern, and how many clients it has.
     names: Vec<(Blob, bool, u32)>,
 }
 
 impl Excerpt {
-    /// About its largest encoding.
-    pub const MAX_BYTES: usize = EXCERPT_BYTES + 4 * EXCERPT_NAMES;
-
-    pub fn empty(is_sharded: bool, slots: RangeInclusive<u16>) -> Self {
-        Self { prefix: Blob::default(), is_sharded, slots, names: Vec::new() }
-    }
-
-    /// Adds one node's excerpt for a channel that this covers too. `None` if the sum is too large.
-    pub fn plus(mut self, node: &Self) -> Option<Self> {
-        self.prefix = self.prefix.max(node.prefix.clone());
-        let mut sums = BTreeMap::<_, u32>::new();
-        for (name, is_pattern, count) in self.names.drain(..).chain(node.names.iter().cloned()) {
-            if is_pattern || name.starts_with(&self.prefix) {
-                let sum = sums.entry((name, is_pattern)).or_default();
-                *sum = sum.saturating_add(count);
-            }
-        }
-        self.names.extend(sums.into_iter().map(|((name, is_pattern), count)| (name, is_pattern, count)));
-        let bytes: usize = self.names.iter().map(|(name, ..)| 4 + name.len()).sum();
-        (bytes <= 4 * Self::MAX_BYTES).then_some(self)
-    }
-
     pub fn covers(&self, (name, is_sharded): Channel) -> bool {
-        is_sharded == self.is_sharded && name.starts_with(&self.prefix) && self.slots.contains(&slot_of(name))
+        is_sharded == self.is_sharded && name.starts_with(&self.prefix)
     }
 
     pub fn count(&self, channel @ (name, _): Channel, budget_bytes: &mut isize) -> Option<u32> {
@@ -276,14 +228,10 @@ impl Excerpt {
 }
 
 impl Subscribers {
-    pub(crate) fn excerpt_work_bytes(&self) -> usize {
-        (2 * EXCERPT_NAMES + self.read().globs.len()) * MATCH_BYTES
-    }
-
     /// The excerpt for the shortest prefix of `channel` that has few enough subscriptions.
     pub(crate) fn excerpt(&self, (channel, is_sharded): Channel) -> Option<Excerpt> {
         let tables = self.read();
-        let named = &tables.by_name[Kind::of_channel(is_sharded) as usize];
+        let named = &tables.by_name[if is_sharded { Kind::Sharded } else { Kind::Channel } as usize];
         let before = named.range::<Blob, _>(..channel).rev().take(EXCERPT_NAMES + 1);
         let nearest = before.chain(named.range::<Blob, _>(channel..).take(EXCERPT_NAMES + 1));
         let patterns = tables.by_name[Kind::Pattern as usize].iter().take_while(|_| !is_sharded);
@@ -298,7 +246,7 @@ impl Subscribers {
             (Reverse(reach(name, is_pattern)), name, is_pattern, clients.len() as u32)
         }));
         all.sort_unstable_by_key(|&(reach, ..)| reach);
-        let (mut excerpt, mut bytes) = (Excerpt::empty(is_sharded, 0..=SLOTS - 1), 0);
+        let (mut excerpt, mut bytes) = (Excerpt { is_sharded, ..Excerpt::default() }, 0);
         for equals in all.chunk_by(|one, other| one.0 == other.0) {
             bytes += equals.iter().map(|(_, name, ..)| name.len()).sum::<usize>();
             if bytes > EXCERPT_BYTES || excerpt.names.len() + equals.len() > EXCERPT_NAMES {

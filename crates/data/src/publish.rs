@@ -1,10 +1,8 @@
 //! Messages on channels. A channel belongs to its slot's shard, and shares the lock of the key with its name.
 
-use std::ops::RangeInclusive;
-
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Op, Part, SLOTS, ShardId, SlotMap, Verdict};
+use crate::{Blob, Op, Part, Verdict};
 
 /// A message of a transaction that has taken effect. This is a stored format.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,30 +19,6 @@ impl Publication {
     /// Roughly the memory that it takes.
     pub fn size_bytes(&self) -> usize {
         size_of::<Self>() + self.channel.len() + self.message.len()
-    }
-}
-
-/// What one node wants to know about the subscribers of the others.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Question {
-    /// Those of its channels. There are none if it is only about patterns.
-    pub slots: Vec<RangeInclusive<u16>>,
-    /// For the frontends of the nodes that listen to any of them.
-    pub text: Blob,
-    /// About the most that one node answers.
-    pub answer_bytes: u32,
-}
-
-impl Question {
-    /// Roughly the memory that it takes together with one answer.
-    pub fn weight_bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&self.slots[..]) + self.text.len() + self.answer_bytes as usize
-    }
-
-    /// The owners of its slots, some more than once.
-    pub fn owners(&self, map: &SlotMap) -> impl Iterator<Item = ShardId> {
-        let valid = self.slots.iter().filter(|slots| !slots.is_empty() && *slots.end() < SLOTS);
-        valid.flat_map(|slots| map.ranges_in(slots.clone())).map(|range| range.owner)
     }
 }
 

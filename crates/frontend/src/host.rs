@@ -6,7 +6,7 @@ use std::sync::Arc;
 use skein_commands::script::Attempt;
 use skein_commands::{NodeInfo, SlowScript, Survey};
 use skein_data::Walk;
-use skein_protocol::{CensusInput, Ticket};
+use skein_protocol::Ticket;
 
 use crate::open_wait::WaitChange;
 use crate::socket::Socket;
@@ -55,9 +55,6 @@ pub trait Host {
 
     /// Has the replica [listen](skein_protocol::Replica::listen) for this connection. [`Clients::on_heard`](crate::Clients::on_heard) must follow.
     fn listen(&mut self, serial: u64, slots: Vec<std::ops::RangeInclusive<u16>>);
-
-    /// Passes this to [the replica](skein_protocol::Replica::handle_census).
-    fn census(&mut self, input: CensusInput);
 
     /// Ends a socket's output and its events. Its input is left unread.
     fn shut_down(&mut self, socket: &mut Self::Socket) -> io::Result<()>;

@@ -188,18 +188,4 @@ pub enum Heard {
     Joined(u64),
     /// That cannot be promised to this client, because this shard does not answer.
     Refused(u64, ShardId),
-    /// This leader, in this round, has these questions. It wants a [`CensusInput::Answer`](crate::CensusInput::Answer).
-    Asked(NodeId, u64, Box<[skein_data::Blob]>),
-    /// The end of a [`CensusInput::Ask`](crate::CensusInput::Ask).
-    Counted(Box<([u64; 2], Findings)>),
 }
-
-impl Heard {
-    /// Whether it matters even to a node without subscribers.
-    pub fn is_of_census(&self) -> bool {
-        matches!(self, Self::Asked(..) | Self::Counted(_))
-    }
-}
-
-/// An answer from each other node that listens, or the shard that cannot be reached.
-pub type Findings = Result<Vec<skein_data::Blob>, ShardId>;

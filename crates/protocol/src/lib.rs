@@ -51,8 +51,7 @@ mod waiters;
 mod warming;
 
 pub use admission::{Admission, TURN_REQUESTS};
-pub use channels::CensusInput;
-pub use effect::{Effect, Event, Findings, Heard, ScanChunk, Ticket};
+pub use effect::{Effect, Event, Heard, ScanChunk, Ticket};
 pub use fetch::{Fetch, Fetched};
 pub use group::Finding;
 use inspection::Pending;

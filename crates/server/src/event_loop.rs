@@ -269,7 +269,6 @@ impl EventLoop {
             Mail::FindLeaders => {
                 self.leaders_found_us = self.leaders_found_us.min(self.replica.survey_leaders(clock::now()))
             }
-            Mail::Census(input) => self.replica.handle_census(input),
             Mail::Listen(client, slots) => self.replica.listen(client, slots),
             Mail::WalkStopped(walk) => self.replica.handle_walk_stopped(&walk),
             Mail::Waits(changes) => {
@@ -346,9 +345,6 @@ impl EventLoop {
                 Effect::CheckAlive { peer, asked_us } => self.check_leader(peer, asked_us),
                 Effect::Reply(ticket, answer) => replies.push((ticket, answer)),
                 Effect::ReplyUnconfirmed(ticket, answer, term) => unconfirmed.push(ticket, answer, term),
-                Effect::Report(Event::Heard(heard)) if heard.is_of_census() => {
-                    self.handles.frontends.on_heard(heard)
-                }
                 Effect::Report(Event::Heard(_)) if self.handles.frontends.subscribers.is_empty() => {
                     self.replica.stop_listening()
                 }

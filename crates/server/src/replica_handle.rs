@@ -89,5 +89,4 @@ pub(crate) enum Mail {
     DepositSeal(oneshot::Sender<std::task::Poll<Option<skein_protocol::NodeId>>>),
     /// This client subscribes to channels of these slots.
     Listen(u64, Vec<std::ops::RangeInclusive<u16>>),
-    Census(skein_protocol::CensusInput),
 }

@@ -155,8 +155,17 @@ pub fn write_message(publication: &Publication, pattern: Option<&Blob>, out: &mu
 }
 
 pub fn pubsub(Context { client, node, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
-    match client.channel_list.take_if(|list| list.is_for(args)) {
-        Some(list) => list.write(*node, out),
-        None => PUBSUB.fall_back(args[0], out),
+    if let Some(list) = client.channel_list.take() {
+        return list.write(out);
     }
+    let (all, word) = (node.subscribers().cloned().unwrap_or_default(), args[0].to_ascii_lowercase());
+    let kind = if word.starts_with(b"shard") { Kind::Sharded } else { Kind::Channel };
+    match (&word[..], &args[1..]) {
+        (b"numsub" | b"shardnumsub", names) => names
+            .iter()
+            .fold(out.array(2 * names.len()), |out, name| out.bulk(name).integer(all.count(kind, name))),
+        (b"numpat", []) => out.integer(all.patterns()),
+        _ => return PUBSUB.fall_back(args[0], out),
+    };
+    Ok(())
 }

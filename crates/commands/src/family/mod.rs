@@ -75,21 +75,17 @@ impl Client {
         }
     }
 
-    /// Does the part of its next command that is too long for one go. Returns false if the command must wait for a new budget,
-    /// or for other nodes.
+    /// Does the part of its next command that is too long for one go. Returns false if the command must wait for a new budget.
     pub fn prepare(&mut self, words: Args, node: &dyn NodeInfo, budget_bytes: &mut isize) -> bool {
         if *budget_bytes < AMPLE_BUDGET_BYTES && scripts::may_compile_long(words) {
             *budget_bytes = 0.min(*budget_bytes);
         }
-        if !is(words[0], "PUBSUB") || self.login == Login::Awaited {
-            return *budget_bytes > 0;
-        }
-        // An `ASYNC` command may overtake the one for which a list was begun, between two of its questions.
-        if !self.channel_list.as_ref().is_some_and(|list| list.waits() || list.is_for(&words[1..])) {
+        // An `ASYNC` command may overtake the one for which a list was begun.
+        let has_list = self.channel_list.as_ref().is_some_and(|list| list.is_for(&words[1..]));
+        if !has_list && is(words[0], "PUBSUB") && self.login != Login::Awaited {
             self.channel_list = channel_list::ChannelList::begin(&words[1..], node).map(Box::new);
         }
-        self.channel_list.as_mut().is_none_or(|list| list.filter(budget_bytes) && list.consult())
-            && *budget_bytes > 0
+        self.channel_list.as_mut().is_none_or(|list| list.filter(budget_bytes)) && *budget_bytes > 0
     }
 
     pub fn reset(&mut self) {

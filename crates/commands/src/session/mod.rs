@@ -25,9 +25,9 @@ mod witnessed;
 
 use std::fmt::Display;
 
-use skein_data::{Answer, AwaitedKey, Map, Output, Question, ShardId};
+use skein_data::{Answer, AwaitedKey, Map, Output, ShardId};
 
-use self::counting::{Counting, Publisher};
+use self::counting::Counting;
 use self::pages::Pages;
 use self::pipeline::Pipeline;
 pub use self::scripts::SlowScript;
@@ -76,8 +76,6 @@ pub enum Request {
     },
     /// Hear the channels of these slots, and then call [`Session::on_listening`].
     Listen(Vec<std::ops::RangeInclusive<u16>>),
-    /// Put this to the other nodes that listen, and call [`Session::on_counted`]. If a transaction waits for it, it has that one's id.
-    Count(Box<Question>),
 }
 
 /// An `ASYNC` unit that the node is working on.
@@ -119,7 +117,8 @@ pub struct Session {
     interpreter: Interpreter,
     /// Set while the next command of the input waits for this.
     awaited_turn: Option<Turn>,
-    counting: Counting,
+    /// A request that has been started, and is not ready to leave.
+    counting: Option<Box<Counting>>,
     pipeline: Pipeline,
     pipeline_request: Option<RequestId>,
     async_units: Map<RequestId, AsyncUnit>,
@@ -144,7 +143,7 @@ impl Session {
             reader: Reader::default(),
             interpreter: Interpreter::new(client_id, Login::Unneeded),
             awaited_turn: None,
-            counting: Counting::default(),
+            counting: None,
             pipeline: Pipeline::default(),
             pipeline_request: None,
             async_units: Map::default(),
@@ -302,44 +301,48 @@ impl Session {
             return Some(request);
         }
         loop {
-            let request = match self.scripts.poll(node, budget_bytes) {
+            match self.scripts.poll(node, budget_bytes) {
                 Some((id, Need::Request(request))) => return Some((id, request)),
-                Some((id, Need::Reply(answer))) => {
-                    self.reply(id, &answer);
-                    continue;
-                }
-                Some((id, Need::Count(tally, execution))) => {
-                    self.counting.ask_others(id, *tally, Publisher::Script(execution));
-                    continue;
-                }
+                Some((id, Need::Reply(answer))) => self.reply(id, &answer),
                 Some((_, Need::Split)) => {
                     self.pipeline_request = None;
                     self.pipeline.split();
-                    continue;
                 }
-                None if self.has_counted() => match self.next_counted() {
-                    None => continue,
-                    request => request,
+                None => match self.next_counted_request(node, budget_bytes) {
+                    None if *budget_bytes <= 0 => return None,
+                    Some((id, Request::Run(Attempt { transaction, .. })))
+                        if transaction.scripts().next().is_some() =>
+                    {
+                        self.scripts.start(id, transaction, node);
+                    }
+                    Some((id, Request::Run(mut attempt))) => {
+                        attempt.transaction.fail_if_two_clocks(node.slot_map());
+                        return Some((id, Request::Run(attempt)));
+                    }
+                    other => {
+                        self.scripts.legacy = Default::default();
+                        return other;
+                    }
                 },
-                None => self.next_counted_request(node, budget_bytes),
-            };
-            match request {
-                None if *budget_bytes <= 0 => return None,
-                Some((id, Request::Run(Attempt { transaction, .. })))
-                    if transaction.scripts().next().is_some() =>
-                {
-                    self.scripts.start(id, transaction, self.interpreter.visible_shard(), node);
-                }
-                Some((id, Request::Run(mut attempt))) => {
-                    attempt.transaction.fail_if_two_clocks(node.slot_map());
-                    return Some((id, Request::Run(attempt)));
-                }
-                other => {
-                    self.scripts.legacy = Default::default();
-                    return other;
-                }
             }
         }
+    }
+
+    fn next_counted_request(
+        &mut self,
+        node: &impl NodeInfo,
+        budget_bytes: &mut isize,
+    ) -> Option<(RequestId, Request)> {
+        if self.counting.is_none() {
+            match self.next_request(node, budget_bytes)? {
+                (id, Request::Run(attempt)) if Counting::is_needed_by(&attempt.transaction) => {
+                    self.counting = Some(Box::new(Counting::new(id, attempt.transaction)));
+                }
+                other => return Some(other),
+            }
+        }
+        let counted = self.counting.take_if(|counting| counting.finish(node, budget_bytes))?;
+        Some((counted.id, Request::Run(counted.transaction.into())))
     }
 
     fn next_request(
@@ -488,11 +491,7 @@ impl Session {
     }
 
     fn pending_bytes(&self) -> usize {
-        self.async_bytes
-            + self.pipeline.size_bytes()
-            + self.scripts.fetched_bytes
-            + self.pages.total_bytes
-            + self.counting.size_bytes
+        self.async_bytes + self.pipeline.size_bytes() + self.scripts.fetched_bytes + self.pages.total_bytes
     }
 
     fn has_room(&self) -> bool {

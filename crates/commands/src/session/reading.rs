@@ -59,7 +59,7 @@ impl Session {
     fn reach(&mut self, turn: Turn, node: &dyn NodeInfo, budget_bytes: &mut isize) -> bool {
         let is_first = self.pipeline.len() == 0 || self.interpreter.is_async();
         match turn {
-            Turn::Now => self.interpreter.channel_list().is_none_or(|list| !list.waits()),
+            Turn::Now => true,
             Turn::InOrder => is_first,
             Turn::Alone => is_first && self.async_units.is_empty(),
             Turn::OfBlock => is_first && self.interpreter.plan_deferred(node, budget_bytes),

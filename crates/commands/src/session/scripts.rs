@@ -4,12 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::script::Eval;
-use skein_data::{Answer, Level, Map, Op, ShardId, Transaction, Warm};
+use skein_data::{Answer, Level, Map, Op, Transaction, Warm};
 
 use super::pace::Pace;
 use super::{Request, RequestId};
 use crate::NodeInfo;
-use crate::census::Tally;
 use crate::error::Error;
 use crate::limits::{AMPLE_BUDGET_BYTES, MAX_SCRIPT_STEPS};
 use crate::script::{Execution, Legacy, Next, ScriptHost};
@@ -81,7 +80,6 @@ impl SlowScript {
         let bytes = match &self.result.next {
             Next::Commit(attempt) => attempt.transaction.size_bytes(),
             Next::Answer(answer) => answer.size_bytes(),
-            Next::Count(channels) => channels.iter().map(|(name, _)| name.len()).sum(),
             Next::RunSlow | Next::GiveUp => 0,
         };
         self.result.permit = (bytes > LARGE_RESULT_BYTES).then(|| permits.clone());
@@ -113,20 +111,12 @@ pub(super) struct Scripts {
 pub(super) enum Need {
     Request(Request),
     Reply(Result<Answer, Error>),
-    /// It is [resumed](Scripts::resume) when this is complete.
-    Count(Box<Tally>, Box<Execution>),
     /// They are merged, and too slow together. Nothing was applied.
     Split,
 }
 
 impl Scripts {
-    pub fn start(
-        &mut self,
-        id: RequestId,
-        mut program: Transaction,
-        visible_shard: Option<ShardId>,
-        node: &dyn NodeInfo,
-    ) {
+    pub fn start(&mut self, id: RequestId, mut program: Transaction, node: &dyn NodeInfo) {
         // It may have risen since the scripts were queued.
         let (is_known, level) = (node.knows_level(), node.level());
         for step in &mut program.steps {
@@ -136,18 +126,10 @@ impl Scripts {
         }
         let mut execution = Execution::new(program, node);
         execution.doubts_level = !is_known && level < Level::GROUPS;
-        execution.visible_shard = visible_shard;
-        if node.can_ask_others() {
-            execution.count_others();
-        }
         if is_merged(&execution) {
             execution.inherit(std::mem::take(&mut self.legacy));
         }
         self.paces.insert(id, Pace::new(execution.began_monotonic_us()));
-        self.ready.push_back((id, execution, None));
-    }
-
-    pub fn resume(&mut self, id: RequestId, execution: Execution) {
         self.ready.push_back((id, execution, None));
     }
 
@@ -224,10 +206,6 @@ impl Scripts {
                     self.committing.insert(id, execution);
                     return Some((id, Need::Request(Request::Run(attempt))));
                 }
-                Next::Count(channels) => match execution.tally(channels, node) {
-                    Ok(tally) => return Some((id, Need::Count(Box::new(tally), Box::new(execution)))),
-                    Err(refusal) => Need::Reply(Err(refusal)),
-                },
                 Next::Answer(answer) => Need::Reply(Ok(answer)),
                 Next::GiveUp if execution.doubts_level => Need::Reply(Err(Error::level_is_unknown())),
                 Next::GiveUp => {

@@ -14,7 +14,6 @@ mod merged;
 mod pipelines;
 mod resends;
 mod scripts;
-mod shares;
 mod stamps;
 mod transcripts;
 mod turns;

@@ -27,7 +27,6 @@ pub struct Memory {
     /// Its active level, unless that is the newest.
     pub level: Option<skein_data::Level>,
     pub doubts_level: bool,
-    pub left_first_level_ms: Option<u64>,
     pub transactions: u64,
     pub steps: usize,
     pub scripts: ScriptCache,
@@ -92,7 +91,6 @@ impl Memory {
                 session.slow_script_ran(id, *script);
             }
             Request::Listen(_) => session.on_listening(id),
-            Request::Count(_) => unreachable!("it knows no other node"),
             Request::Wait { .. } => session.abandon_wait(id),
             Request::Survey(survey) => {
                 let own = ClientRow { session: session.row(), ..ClientRow::default() };
@@ -178,10 +176,6 @@ impl NodeInfo for Memory {
 
     fn level(&self) -> skein_data::Level {
         self.level.unwrap_or(skein_data::Level::NEWEST)
-    }
-
-    fn left_first_level_ms(&self) -> Option<u64> {
-        self.left_first_level_ms
     }
 
     fn knows_level(&self) -> bool {

@@ -109,7 +109,6 @@ fn describe(request: &Request) -> String {
     let transaction = match request {
         Request::Run(attempt) => &attempt.transaction,
         Request::RunSlow(_) => return "run a slow script".into(),
-        Request::Count(question) => return format!("count at {:?}", question.slots),
         Request::Listen(slots) => return format!("listen to {slots:?}"),
         Request::Wait { keys, .. } => return format!("wait for {keys:?}"),
         Request::Survey(survey) => return format!("{survey:?}"),

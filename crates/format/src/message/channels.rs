@@ -1,9 +1,9 @@
 //! How a node with subscribers reads what a shard has published.
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Blob, Publication, Question, ShardId, SlotRange};
+use skein_data::{Publication, ShardId, SlotRange};
 
-use crate::{Index, NodeId, OriginTag};
+use crate::{Index, OriginTag};
 
 /// A place in the messages of some slots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,44 +51,6 @@ pub enum Detour {
     AskReaches(ShardId),
     /// It does.
     Reaches(ShardId),
-}
-
-/// Counting the subscribers of other nodes. It needs level 3.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Census {
-    /// To each replica of a shard: the sender has subscribers there.
-    Listening,
-    /// To a shard's leader: ask those nodes this. Any other replica answers [`Routing::NotLeader`](crate::Routing::NotLeader).
-    Count(u64, Box<Question>),
-    /// From it to such a node: the number of a round, and the texts of its questions.
-    Ask(u64, Vec<Blob>),
-    /// That number, and an answer to each.
-    Answer(u64, Vec<Blob>),
-    /// The answer to a `Count`, under its id.
-    Counted(Box<Counted>),
-}
-
-/// What the nodes that listen at one shard have said to a question.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Counted {
-    /// The question's.
-    pub id: u64,
-    /// Each node's.
-    pub answers: Vec<(NodeId, Blob)>,
-    /// Those that own the question's slots, or did a moment ago.
-    pub shards: Vec<ShardId>,
-}
-
-impl Census {
-    /// Roughly its size.
-    pub fn size_bytes(&self) -> usize {
-        match self {
-            Self::Listening => 0,
-            Self::Count(_, question) => question.text.len(),
-            Self::Ask(_, all) | Self::Answer(_, all) => all.iter().map(|text| text.len()).sum(),
-            Self::Counted(counted) => counted.answers.iter().map(|(_, answer)| answer.len()).sum(),
-        }
-    }
 }
 
 impl Polled {

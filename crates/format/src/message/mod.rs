@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
-pub use self::channels::{Bookmark, Census, Counted, Detour, Poll, Polled};
+pub use self::channels::{Bookmark, Detour, Poll, Polled};
 pub use self::evidence::{
     Dating, Decision, Destinations, Evidence, Fate, Offer, Outcome, Proposal, QuorumAck, Validity, Vote,
 };
@@ -57,8 +57,6 @@ pub enum Message {
     },
     /// About messages that a subscriber waits for.
     Detour(Detour),
-    /// About the number of subscribers.
-    Census(Census),
 }
 
 // Every message is moved half a dozen times. Up to this size that takes a few instructions, and no call.
@@ -87,7 +85,6 @@ impl Message {
                 verdict.size_bytes() as u64
             }
             Self::Notice(Notice::Polled(polled)) => polled.size_bytes() as u64,
-            Self::Census(census) => census.size_bytes() as u64,
             Self::Evidence(Evidence::Outcome(_, outcome)) => outcome.size_bytes(),
             Self::Group(_, GroupMessage::Blocks { blocks, .. }) => {
                 blocks.iter().map(|block| block.payload.len() as u64).sum()
@@ -119,7 +116,6 @@ impl Message {
             | Self::Notice(Notice::Outdated(_) | Notice::Moved(..)) => "outcome",
             Self::Request(Request::Part { .. }) => "part",
             Self::Request(Request::Poll(_) | Request::Check(_))
-            | Self::Census(_)
             | Self::Notice(Notice::Polled(_))
             | Self::Detour(_) => "channels",
             Self::Request(Request::Tick(_)) => "tick",
@@ -162,4 +158,4 @@ macro_rules! into_message {
     )*};
 }
 
-into_message!(Health, Evidence, Request, Notice, Routing, Detour, Census);
+into_message!(Health, Evidence, Request, Notice, Routing, Detour);

@@ -44,11 +44,6 @@ impl Audience {
 impl<H: Host> Clients<H> {
     /// Takes what the replica has heard.
     pub fn on_heard(&mut self, heard: Heard) {
-        let heard = match heard {
-            Heard::Asked(leader, round, texts) => return self.on_asked(leader, round, &texts),
-            Heard::Counted(counted) => return self.on_counted(counted.0, counted.1),
-            other => other,
-        };
         let audience = &mut self.audience;
         if let Heard::Messages(messages) = &heard {
             audience.heard_bytes += messages.iter().map(Publication::size_bytes).sum::<usize>();
@@ -92,7 +87,6 @@ impl<H: Host> Clients<H> {
                 Heard::Missed(slots) => self.disconnect_subscribers(slots),
                 Heard::Silence(slots) => self.note_silence(slots),
                 Heard::Outage(slots) => self.disconnect_if(|all, serial| all.hears_only(serial, slots)),
-                Heard::Asked(..) | Heard::Counted(_) => unreachable!("these do not wait for messages"),
                 &Heard::Joined(serial) => self.end_joining(serial, None),
                 &Heard::Refused(serial, shard) => self.end_joining(serial, Some(Refusal::Unreachable(shard))),
             }

@@ -142,8 +142,6 @@ impl Host for Node {
 
     fn wait(&mut self, _: Vec<crate::WaitChange>) {}
 
-    fn census(&mut self, _: skein_protocol::CensusInput) {}
-
     fn listen(&mut self, _: u64, _: Vec<std::ops::RangeInclusive<u16>>) {}
 
     fn shut_down(&mut self, _: &mut Sink) -> io::Result<()> {

@@ -6,10 +6,9 @@ use std::ops::RangeInclusive;
 use skein_data::{Level, ShardId, SlotRange};
 
 use super::CHECK_US;
-use super::census::{ANNOUNCE_US, Asker, Relay};
 use crate::context::Context;
 use crate::routing::Directory;
-use crate::{Bookmark, Census, Detour, Event, Heard, NodeId, Poll, Polled, Replicas, Request};
+use crate::{Bookmark, Detour, Event, Heard, NodeId, Poll, Polled, Replicas, Request};
 
 /// A shard that has not answered for this long counts as down.
 const OUTAGE_US: u64 = 3_000_000;
@@ -27,11 +26,6 @@ pub(crate) struct Listener {
     due_us: u64,
     /// When an outage is next reported.
     report_us: u64,
-    /// When it next says that it listens.
-    announce_us: u64,
-    /// These two work even if it has no subscribers.
-    pub asker: Asker,
-    pub relay: Relay,
 }
 
 /// Slots whose messages come from one place in one shard's log.
@@ -128,10 +122,6 @@ impl Listener {
     }
 
     pub fn wake_us(&self) -> u64 {
-        self.poll_us().min(self.asker.wake_us()).min(self.relay.wake_us())
-    }
-
-    fn poll_us(&self) -> u64 {
         if self.is_listening() { self.due_us } else { u64::MAX }
     }
 
@@ -156,7 +146,6 @@ impl Listener {
                     trouble: Trouble::default(),
                 };
                 self.legs.insert(range.first, leg);
-                self.announce_us = 0;
             }
         }
         self.legs.values_mut().filter(|leg| is_wanted(&leg.range)).for_each(|leg| leg.needed = self.joins);
@@ -165,12 +154,10 @@ impl Listener {
     }
 
     pub fn stop(&mut self) {
-        let Self { joins, asker, relay, .. } = std::mem::take(self);
-        *self = Self { joins, asker, relay, ..Self::default() };
+        *self = Self { joins: self.joins, ..Self::default() };
     }
 
     pub fn on_leader_found(&mut self, shard: ShardId) {
-        self.asker.on_leader_found(shard);
         self.legs.values_mut().filter(|leg| leg.range.owner == shard).for_each(|leg| leg.polled_us = None);
         self.due_us = 0;
     }
@@ -191,9 +178,6 @@ impl Listener {
         for range in without(leg.range, gone.iter().copied()) {
             self.legs.insert(range.first, Leg { range, from: next, checked, polled_us: None, ..leg });
         }
-        if !gone.is_empty() {
-            self.announce_us = 0;
-        }
         let from = if leg.from == Bookmark::Now { Bookmark::Now } else { Bookmark::Arrival };
         self.legs
             .extend(gone.iter().map(|&range| (range.first, Leg { range, from, polled_us: None, ..leg })));
@@ -209,29 +193,12 @@ impl Listener {
 
     #[inline]
     pub fn advance(&mut self, directory: &mut Directory, cx: &mut Context) {
-        self.asker.advance(directory, cx);
-        self.relay.advance(cx);
-        if cx.now_us >= self.poll_us() {
+        if cx.now_us >= self.wake_us() {
             self.leave_removed_shards(cx);
             self.poll(directory, cx);
-            self.announce(cx);
             self.report_outage(cx);
             self.end_joins(cx);
         }
-    }
-
-    fn announce(&mut self, cx: &mut Context) {
-        if cx.settings.level < Level::THIRD {
-            return;
-        }
-        if cx.now_us >= self.announce_us {
-            self.announce_us = cx.now_us + ANNOUNCE_US;
-            let shards = BTreeSet::from_iter(self.legs.values().map(|leg| leg.range.owner));
-            for &shard in shards.range(..cx.settings.slots.shards()) {
-                cx.replicas_of(shard).for_each(|replica| cx.send(replica, Census::Listening));
-            }
-        }
-        self.due_us = self.due_us.min(self.announce_us);
     }
 
     /// Subscribers are sent away from a silent shard if they lose nothing by that: if a peer hears it, or if they have no

@@ -5,16 +5,12 @@
 //! So it hears each message once and in order, whoever leads and wherever the slots move, or else knows that it has missed some.
 //!
 //! A leader that has restarted lacks the earlier messages, so the listener then **recalls** them from the other replicas.
-//!
-//! A [`census`] counts the subscribers of other nodes.
 
 mod backlog;
-mod census;
 mod listener;
 mod polls;
 
 pub(crate) use self::backlog::Backlog;
-pub use self::census::CensusInput;
 pub(crate) use self::listener::Listener;
 pub(crate) use self::polls::HeldPolls;
 

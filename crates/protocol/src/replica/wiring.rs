@@ -9,8 +9,8 @@ use crate::delivery::{Env, Scheduler};
 use crate::group::Group;
 use crate::warming::pop_rewinding;
 use crate::{
-    Ballot, Census, CensusInput, Detour, Event, Evidence, GroupHeader, GroupMessage, Health, Heard, Message,
-    NodeId, Notice, OriginTag, Position, Request, Routing,
+    Ballot, Detour, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag,
+    Position, Request, Routing,
 };
 
 /// Borrows the scheduler's environment from a replica. A method would borrow the scheduler too.
@@ -47,11 +47,9 @@ impl Replica {
                 _,
                 Message::Routing(Routing::Gossip(_) | Routing::AskHolds(_) | Routing::AskRoster(_))
                 | Message::Detour(_)
-                | Message::Census(Census::Listening | Census::Answer(..) | Census::Counted(_))
                 | Message::Ping(_)
                 | Message::Pong { .. },
             ) => {}
-            Input::Unsent(to, Message::Census(Census::Ask(..))) => self.listener.relay.on_unsent(to, cx),
             // Nor does losing one on which nothing waits.
             Input::Unsent(to, Message::Routing(Routing::WhoLeads | Routing::HandedOver(..)))
                 if !self.directory.is_waiting_for(to.shard) => {}
@@ -113,7 +111,6 @@ impl Replica {
             Message::Notice(notice) => self.on_notice(from, notice),
             Message::Routing(routing) => self.on_routing(from, routing),
             Message::Detour(detour) => self.on_detour(from, detour),
-            Message::Census(census) => self.on_census(from, census),
             Message::Ping(sent_us) => cx.on_ping(from, sent_us),
             Message::Pong { sent_us, wall_us } => {
                 cx.on_pong(from, sent_us, wall_us);
@@ -199,32 +196,6 @@ impl Replica {
         }
     }
 
-    /// Takes a frontend's part in counting subscribers. That needs level 3.
-    pub fn handle_census(&mut self, input: CensusInput) {
-        match input {
-            CensusInput::Ask(request, question) => self.listener.asker.ask(request, question),
-            CensusInput::Answer(to, round, answers) => self.cx.send(to, Census::Answer(round, answers)),
-        }
-    }
-
-    fn on_census(&mut self, from: NodeId, census: Census) {
-        let Self { cx, listener, directory, .. } = self;
-        match census {
-            Census::Listening => listener.relay.on_listening(from, cx),
-            // Only a leader is sure to know of the newest subscriber's node.
-            Census::Count(id, question) if self.scheduler.is_some() => {
-                listener.relay.on_question(from, id, *question)
-            }
-            Census::Count(..) => cx.send(from, Routing::NotLeader(self.group.known_leader())),
-            Census::Ask(round, texts) => cx.report(Event::Heard(Heard::Asked(from, round, texts.into()))),
-            Census::Answer(round, answers) => listener.relay.on_answers(from, round, answers, cx),
-            Census::Counted(counted) => {
-                directory.hear(from);
-                listener.asker.on_counted(from.shard, *counted, directory, cx)
-            }
-        }
-    }
-
     fn on_routing(&mut self, from: NodeId, routing: Routing) {
         let cx = &mut self.cx;
         match routing {
@@ -281,9 +252,6 @@ impl Replica {
             self.group.on_leader_needed(cx);
         }
         self.directory.hear_request(from, cx);
-        if matches!(request, Request::Check(_)) {
-            self.listener.relay.on_joining(from, cx);
-        }
         // A serving leader empties this queue before it next sleeps, and delegates' windows bound the writes
         // in it. They do not bound reads, because a delegate gives those up and sends new ones.
         let is_bounded = self.scheduler.is_some() && !matches!(request, Request::Read(..));
@@ -447,7 +415,6 @@ impl Replica {
             start.filter(|_| self.scheduler.is_none() && Some(apply_queue.applied()) >= group.serves_from())
         {
             directory.confirm(cx.me.shard, group.promised());
-            self.listener.relay.has_led_first |= start <= 1;
             let mut env = Env { group, logged, txn_table: apply_queue.txn_table(), learner, directory, cx };
             self.scheduler = Some(Scheduler::new(start, &mut env));
             self.leader_queries.drain(..).for_each(|asker| {

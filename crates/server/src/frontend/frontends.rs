@@ -121,9 +121,6 @@ impl Frontends {
             Heard::Joined(serial) | Heard::Refused(serial, _) => {
                 self.mailbox_of(*serial).post(FrontendMail::Heard(heard))
             }
-            Heard::Counted(counted) => self.mailbox_of(counted.0[0]).post(FrontendMail::Heard(heard)),
-            // Any frontend knows all subscriptions.
-            Heard::Asked(leader, ..) => self.mailbox_of(leader.shard.into()).post(FrontendMail::Heard(heard)),
             Heard::Messages(messages) if messages.is_empty() => {}
             Heard::Messages(_) | Heard::Missed(_) | Heard::Silence(_) | Heard::Outage(_) => {
                 self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Heard(heard.clone())))

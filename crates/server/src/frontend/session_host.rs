@@ -132,14 +132,6 @@ impl NodeInfo for SessionHost {
         self.membership.levels.active()
     }
 
-    fn can_ask_others(&self) -> bool {
-        self.level() >= Level::THIRD
-    }
-
-    fn left_first_level_ms(&self) -> Option<u64> {
-        self.membership.levels.left_first_ms()
-    }
-
     fn knows_level(&self) -> bool {
         self.membership.levels.is_settled()
     }

@@ -100,10 +100,6 @@ impl Host for FrontendHost {
         self.sessions.replica.mailbox.post(Mail::Waits(changes));
     }
 
-    fn census(&mut self, input: skein_protocol::CensusInput) {
-        self.sessions.replica.mailbox.post(Mail::Census(input));
-    }
-
     fn listen(&mut self, serial: u64, slots: Vec<std::ops::RangeInclusive<u16>>) {
         self.sessions.replica.mailbox.post(Mail::Listen(serial, slots));
     }

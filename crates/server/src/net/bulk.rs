@@ -9,14 +9,14 @@
 //! - if its link has its share of a **budget**, which all links have in common. That share is as much as is still free. So
 //!   the sum is bounded in a cluster of any size, and stalled links leave room for the others.
 //!
-//! Replies to reads and polls, and counts of subscribers, have a budget of their own. A read costs its sender next to nothing, and a flood of them must not keep
+//! Replies to reads and polls have a budget of their own. A read costs its sender next to nothing, and a flood of them must not keep
 //! writes from ending.
 
 use std::collections::{HashSet, VecDeque};
 
 use skein_data::{Map, Timestamp};
 use skein_protocol::{
-    Ballot, Bookmark, Census, Evidence, GroupMessage, Message, NodeId, Notice, Position, Request, TxnId,
+    Ballot, Bookmark, Evidence, GroupMessage, Message, NodeId, Notice, Position, Request, TxnId,
 };
 
 /// The most bytes that are queued for one connection.
@@ -62,7 +62,6 @@ enum Subject {
     Outcome(TxnId),
     Blocks { nonce: u64, after: Position },
     Published(u16, Bookmark),
-    Census(std::mem::Discriminant<Census>, u64),
 }
 
 impl Subject {
@@ -76,18 +75,12 @@ impl Subject {
             Message::Notice(Notice::Polled(polled)) => {
                 Self::Published(polled.poll.range.first, polled.poll.from)
             }
-            Message::Census(census @ (Census::Count(id, _) | Census::Ask(id, _) | Census::Answer(id, _))) => {
-                Self::Census(std::mem::discriminant(census), *id)
-            }
-            Message::Census(census @ Census::Counted(it)) => {
-                Self::Census(std::mem::discriminant(census), it.id)
-            }
             _ => unreachable!("no other message has a payload"),
         }
     }
 
     fn budget(self) -> usize {
-        usize::from(!matches!(self, Self::Reply(_) | Self::Published(..) | Self::Census(..)))
+        usize::from(!matches!(self, Self::Reply(_) | Self::Published(..)))
     }
 }
 

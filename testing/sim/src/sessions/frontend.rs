@@ -34,8 +34,6 @@ struct Node {
     surveys: Vec<(Ticket, Survey)>,
     subscribers: Subscribers,
     joins: Vec<(u64, Vec<RangeInclusive<u16>>)>,
-    census: Vec<skein_protocol::CensusInput>,
-    can_ask_others: bool,
     wants_leaders: bool,
 }
 
@@ -71,8 +69,6 @@ impl Frontend {
             surveys: Vec::new(),
             subscribers: Subscribers::default(),
             joins: Vec::new(),
-            census: Vec::new(),
-            can_ask_others: world.settings.level >= skein_data::Level::THIRD,
             wants_leaders: false,
         };
         let settings =
@@ -130,7 +126,6 @@ impl Frontend {
         let host = self.clients.host();
         host.stopped_walks.drain(..).for_each(|rest| world.stop_walk(self.node, rest));
         host.joins.drain(..).for_each(|(client, slots)| world.listen(self.node, client, slots));
-        host.census.drain(..).for_each(|input| world.census(self.node, input));
         host.waits.drain(..).for_each(|change| world.wait(self.node, change));
         if host.wants_leaders || !host.surveys.is_empty() || !host.slow_scripts.is_empty() {
             self.wake_us = now_us;
@@ -214,10 +209,6 @@ impl NodeInfo for Node {
         &self.id
     }
 
-    fn can_ask_others(&self) -> bool {
-        self.can_ask_others
-    }
-
     fn role(&self) -> &str {
         if self.status.role == skein_protocol::Role::Leader { "leader" } else { "follower" }
     }
@@ -283,10 +274,6 @@ impl Host for Node {
 
     fn wait(&mut self, changes: Vec<WaitChange>) {
         self.waits.extend(changes);
-    }
-
-    fn census(&mut self, input: skein_protocol::CensusInput) {
-        self.census.push(input);
     }
 
     fn listen(&mut self, serial: u64, slots: Vec<RangeInclusive<u16>>) {

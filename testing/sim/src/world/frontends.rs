@@ -3,7 +3,7 @@
 use skein_commands::script::Attempt;
 use skein_data::WaiterId;
 use skein_frontend::WaitChange;
-use skein_protocol::{CensusInput, NodeId, Now, Prepared, Ticket};
+use skein_protocol::{NodeId, Now, Prepared, Ticket};
 
 use super::{Input, Topic, World, trace};
 use crate::check::history::CallRole;
@@ -26,13 +26,6 @@ impl World {
     pub(crate) fn listen(&mut self, node: NodeId, client: u64, slots: Vec<std::ops::RangeInclusive<u16>>) {
         self.checkers.genuineness.on_listen(self.replica_on(node), &slots);
         self.input(0, node, Input::Listen(client, slots));
-    }
-
-    pub(crate) fn census(&mut self, node: NodeId, input: CensusInput) {
-        if let CensusInput::Ask(_, question) = &input {
-            self.checkers.genuineness.on_listen(self.replica_on(node), &question.slots);
-        }
-        self.input(0, node, Input::Census(input));
     }
 
     pub(crate) fn take_heard(&mut self, node: NodeId) -> Vec<skein_protocol::Heard> {

@@ -156,7 +156,6 @@ enum Input {
     RunScripts(Ticket),
     WalkStopped(Walk),
     Listen(u64, Vec<std::ops::RangeInclusive<u16>>),
-    Census(skein_protocol::CensusInput),
     Wait(skein_frontend::WaitChange),
     Message(NodeId, Message),
     Unsent(NodeId, Message),

@@ -72,7 +72,6 @@ impl World {
                 self.coverage.observe(Observation::AnsweredFromSnapshot);
                 self.answer(node, request, Ok(answer))
             }
-            Next::Count(_) => unreachable!("only a session has other nodes asked"),
             Next::GiveUp => self.answer(node, request, Err(Refusal::Blocked)),
             Next::RunSlow => panic!("#{request} needs more than the full limits"),
         }

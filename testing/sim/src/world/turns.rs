@@ -288,7 +288,6 @@ impl World {
                 unreachable!("these are never queued")
             }
             Input::Disk(event) => event.deliver(replica),
-            Input::Census(input) => replica.handle_census(input),
             Input::Listen(client, slots) => replica.listen(client, slots),
             Input::Wait((waiter, keys)) => replica.handle_wait(waiter, keys),
             Input::WalkStopped(rest) => replica.handle_walk_stopped(&rest),
@@ -338,7 +337,9 @@ impl World {
             Input::DepositSeal => _ = replica.deposit_seal(),
             Input::Leave => replica.leave(),
             Input::Promote => replica.promote(),
-            Input::OperatorCommand => operator_command.into_iter().for_each(|command| command.give(replica)),
+            Input::OperatorCommand => {
+                operator_command.into_iter().for_each(|operator_command| operator_command.give(replica))
+            }
         }
     }
 }

@@ -1,7 +1,5 @@
 //! Subscribers on real frontends, while leaders die and slots move.
 
-mod census;
-
 use skein_data::slot_of;
 use skein_protocol::{MoveOrder, NodeId};
 use skein_sim::sessions::{Connection, Sessions};
@@ -131,8 +129,6 @@ fn each_message_comes_once_and_in_order_through_failovers_and_moves() -> TestRes
             let committed = (0..).zip(&replies).filter(|(_, reply)| reply.starts_with(':'));
             let committed = Vec::from_iter(committed.map(|(number, _)| format!("{number}")));
             ensure(replies.len() == 400 && committed.len() > 300, (seed, &replies))?;
-            // The pattern's node may be paused for too long.
-            ensure(!replies.contains(&":0"), (seed, &replies))?;
             for subscriber in subscribers {
                 let (heard, has_ended) =
                     (stage.messages(subscriber, channel), stage.sessions.has_ended(subscriber));
