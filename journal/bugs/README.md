@@ -332,6 +332,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A folder that had just been formatted was still locked](formatted-folder-stays-locked.md)
 - [The systemd unit did not wait for its volume](unit-does-not-wait-for-its-volume.md)
 - [Nobody could reach a node whose name has only IPv6 addresses](names-with-only-ipv6-never-connect.md)
+- [In an idle shard, a damaged store can wait long for its replacement](idle-peers-snapshot-is-too-old.md)
 
 ## A failed shard held up healthy ones
 

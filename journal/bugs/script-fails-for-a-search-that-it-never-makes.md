@@ -1,6 +1,6 @@
 # A script got the error of a `KEYS` call that it never makes
 
-Status: fixed. Found by a model testing clients. In 0.2.0 a script cannot call `KEYS`.
+Status: open for a script that writes without a token in a large database, and otherwise fixed. Found by a model testing clients. In 0.2.0 a script cannot call `KEYS`.
 
 ## How it showed
 
@@ -20,6 +20,7 @@ Doing that from the start would take hundreds of walks for a script with hundred
 ## Cost
 
 A script with patterns of several tags still tries a walk over all keys first. One with several patterns that really fails searches twice.
+Beside 1.5 million keys that walk outlasts the 2 s of a write without a token, so such a script was refused 8 times of 8. Walking only the patterns' slots under one watch should cure that, and was not built.
 
 ## Attempts that failed
 
