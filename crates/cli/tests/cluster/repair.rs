@@ -158,7 +158,8 @@ fn a_store_with_a_range_too_large_for_a_patch_is_replaced_although_nobody_reads_
 fn a_store_is_replaced_although_the_checkpoints_of_its_idle_peers_are_older() {
     let cluster = Cluster::start_after(Spec::default(), 1, |local, _| local);
     have_a_store_replaced(&cluster, || {
-        sleep(Duration::from_secs(12));
+        // First the peers save what has been written, once it has been quiet for 10 s.
+        std::thread::sleep(std::time::Duration::from_secs(12));
         cluster.make_leader("s0c");
         cluster.make_leader("s0a");
     });
