@@ -514,7 +514,7 @@ The fix itself only narrows when the error is given, and changes no message or f
 
 ## Tests that changed from 1ccbbf34 to e69739ac
 
-A model that wrote none of these changes read them, and ran only the first. No checker was loosened, and no mutant was removed. Its own three restorations, above, have had no review.
+A model that wrote none of these changes read them, and ran only the first. No checker was loosened, and no mutant was removed. Its own three restorations are reviewed below.
 
 **Holds by chance:** `a_paused_leader_holds_up_no_request_of_another_shard` keeps its exact delays because its setup now gives lifetimes of 909 s in place of 9 s, which spares that setup a message delay.
 With 9 s, the last of 80 writes takes 4 delays in place of 2 or 3. It also does with 909 s if the load starts one delay later, so the further round for lifetimes is not the cause. Only the bound of 4, which the test's second half asserts, held in every staging.
@@ -528,3 +528,23 @@ With 9 s, the last of 80 writes takes 4 delays in place of 2 or 3. It also does 
 | The open bugs of quick restarts and of `replace --now` are staged with 125 ms saves, and with `--force` | Stricter. Saves of 80 ms and a plain `--now` have tests that must pass. |
 | `RefusalOvertakesNewsOfFlip` names a test below level 3 | As strict. Level 3 has a further rule, with its own mutant. |
 | The rest | They follow moved code, append variants, or turn expected failures into tests that must pass. |
+
+## Tests that changed from e69739ac to 164b7d7d
+
+A model that wrote none of these changes read them, and ran nothing. The counts of subscribers are left out, since 6872a996 undid them.
+
+**A weaker promise:** since 0fcf31ce, [the feed](../docs/feed.md) refuses a cursor only after a rollback "to before it". The manual of 0.2.0 promised that for any rollback.
+The new sentence matches the code, for a cursor knows no history after itself. But it is no fix. A model testing the feed went back to copies made after the cursor, and got halves of transactions without an error, once in each of two stagings.
+
+| Change | Verdict |
+| --- | --- |
+| A saved rejection that fits two commands names neither (43785e40) | **Looser** than the expected failure, which demanded the first reply again. The saved record cannot give that. The new test forbids a wrong number, and demands the right one for later tokens. |
+| The cursor's test waits for health after each replacement | **Slightly looser** in its staging, since no replacement follows another at once. Its assertion is the same. |
+| `a_script_that_does_so_gets_an_error` has 3 s more to settle (6a94c59d) | **Looser** in that time alone. The reply is still due in 2 s, and the checker is the same. |
+| `TwoReferences` names a directed test (6a94c59d) | As strict. The random test still runs unchanged. |
+| A cut lasts 500 delays in place of 300 (d5d998fb) | Stricter. It ended before the leader died. |
+| A forced target has passed on one slot, in place of all (d5d998fb) | As strict, with the same assertion. Passing on all of them is no longer staged there. |
+| The checker of lifetimes takes a lifetime of 0; the stores' walks sort deadlines with their keys | As strict. |
+| A list is checked behind 1 to 11 queued writes, in place of ahead of 12 | As strict, in more stagings. |
+| The restorations 6e484e63, 43fc64e5 and 656e13db | Each is stricter than its parent. `BLOCK 0` among the edge cases still runs only as a bulk load, and the full disks may grow by 32 MiB before both removals must have committed. |
+| The rest | They follow changed code or add cases. No mutant was removed. |
