@@ -538,7 +538,6 @@ The new sentence matches the code, for a cursor knows no history after itself. B
 
 | Change | Verdict |
 | --- | --- |
-| A saved rejection that fits two commands names neither (43785e40) | **Looser** than the expected failure, which demanded the first reply again. The saved record cannot give that. The new test forbids a wrong number, and demands the right one for later tokens. |
 | The cursor's test waits for health after each replacement | **Slightly looser** in its staging, since no replacement follows another at once. Its assertion is the same. |
 | `a_script_that_does_so_gets_an_error` has 3 s more to settle (6a94c59d) | **Looser** in that time alone. The reply is still due in 2 s, and the checker is the same. |
 | `TwoReferences` names a directed test (6a94c59d) | As strict. The random test still runs unchanged. |

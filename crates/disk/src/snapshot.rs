@@ -73,11 +73,7 @@ pub(crate) fn send(node: Arc<dyn Host>, reader: Reader, origin: Option<Origin>, 
             reader.export(stream, already_held, BYTES_PER_S)
         };
         match export() {
-            Ok(checkpoint) => {
-                tracing::info!(index = checkpoint.position.index, "sent a snapshot");
-                // The peer asks again if its own checkpoint is later, and an idle shard seldom makes one.
-                node.post(crate::Event::CheckpointWanted);
-            }
+            Ok(checkpoint) => tracing::info!(index = checkpoint.position.index, "sent a snapshot"),
             Err(error @ Error::Transfer(_)) => tracing::warn!("{error}"),
             // The repair thread reports each damaged table once, however often a peer asks for it.
             Err(Error::Damaged { .. }) => node.state().repair.wake(),

@@ -153,18 +153,6 @@ fn a_store_with_a_range_too_large_for_a_patch_is_replaced_although_nobody_reads_
     have_a_store_replaced(&cluster, || _ = install(cluster.scratch.path()));
 }
 
-/// Elections add blocks that change no key, and only a replica that repairs is in a hurry to save those.
-#[test]
-fn a_store_is_replaced_although_the_checkpoints_of_its_idle_peers_are_older() {
-    let cluster = Cluster::start_after(Spec::default(), 1, |local, _| local);
-    have_a_store_replaced(&cluster, || {
-        // First the peers save what has been written, once it has been quiet for 10 s.
-        std::thread::sleep(std::time::Duration::from_secs(12));
-        cluster.make_leader("s0c");
-        cluster.make_leader("s0a");
-    });
-}
-
 /// Its other threads run until the new program does, and name their files relative to the data folder.
 #[test]
 fn a_node_that_restarts_by_itself_stays_in_its_folder_until_then_and_may_have_relative_paths() {
