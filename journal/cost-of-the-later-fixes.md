@@ -34,3 +34,14 @@ By the same method, with the same rate and clean audits:
 | fb9ee42f | 260, 263, 264 | 21.6, 22.1, 22.1 | 8.56, 8.75, 8.67 |
 
 A booking takes 2.7% more CPU, and 1.7% in three earlier pairs. A pipeline that writes to several shards takes 2.3 times as long, since its votes and deliveries now commit first.
+
+## From a94603e8 to a588a7b8
+
+By the same method, every run committed 57,559 a second, with a clean audit and no election.
+
+| Build | Servers' CPU for a booking, µs | Median, ms | Cross-shard p99, ms |
+| --- | --- | --- | --- |
+| 0.2.0 | 255, 244, 247 | 13.1, 13.8, 13.0 | 21.6, 23.8, 20.3 |
+| a588a7b8 | 252, 252, 254 | 13.4, 13.0, 13.3 | 22.7, 20.2, 20.9 |
+
+The median CPU is 2.0% higher, but within the range of 0.2.0, so these runs cannot tell that from noise. The step with the `SET`s gave no figure, so those of fb9ee42f are the latest.

@@ -531,7 +531,7 @@ With 9 s, the last of 80 writes takes 4 delays in place of 2 or 3. It also does 
 
 ## Tests that changed from e69739ac to 164b7d7d
 
-A model that wrote none of these changes read them, and ran nothing. The counts of subscribers are left out, since 6872a996 undid them.
+A model that wrote none of these changes read them, and ran nothing. The tests of 43785e40 are left out, since 6872a996 undid them.
 
 **A weaker promise:** since 0fcf31ce, [the feed](../docs/feed.md) refuses a cursor only after a rollback "to before it". The manual of 0.2.0 promised that for any rollback.
 The new sentence matches the code, for a cursor knows no history after itself. But it is no fix. A model testing the feed went back to copies made after the cursor, and got halves of transactions without an error, once in each of two stagings.
