@@ -36,12 +36,14 @@ fn is_read(transaction: &Transaction) -> bool {
     transaction.token.is_none() && transaction.steps.len() == 2
 }
 
-/// A cluster that is correct but for what `bug` does with its hundredth transfer. No transfer lacks money.
-fn once(mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
-    let mut seen = 0;
+/// A cluster that is correct but for what `bug` does with its hundredth transfer, and with each resend of it: a client
+/// that has timed out never reads the first reply. No transfer lacks money.
+fn striking_one(mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
+    let mut tokens = Vec::new();
     run_with(&plan(Workload::cross_shard_reads()), move |store, transaction| {
-        seen += usize::from(is_transfer(&transaction));
-        if seen == 100 && is_transfer(&transaction) {
+        let token = transaction.token.as_ref().filter(|_| is_transfer(&transaction)).map(|it| it.key.clone());
+        tokens.extend(token.clone().filter(|token| !tokens.contains(token)));
+        if token.is_some() && token.as_ref() == tokens.get(99) {
             bug(store, transaction)
         } else {
             correct(store, transaction)
@@ -49,16 +51,12 @@ fn once(mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'stati
     })
 }
 
-/// The same for a wrong reply, which each resend of that transfer gets too. A client that has timed out never reads the first.
-fn lying_about_one(lie: fn() -> Response) -> Report {
-    let (mut seen, mut victim) = (0, None);
-    run_with(&plan(Workload::cross_shard_reads()), move |store, transaction| {
-        let token = transaction.token.as_ref().filter(|_| is_transfer(&transaction)).map(|it| it.key.clone());
-        seen += usize::from(token.is_some());
-        if seen == 100 && victim.is_none() {
-            victim.clone_from(&token);
-        }
-        if token.is_some() && token == victim { lie() } else { correct(store, transaction) }
+/// The same for a bug that no resend can heal, so that it need strike only the first time.
+fn once(bug: impl FnOnce(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
+    let mut bug = Some(bug);
+    striking_one(move |store, transaction| match bug.take() {
+        Some(bug) => bug(store, transaction),
+        None => correct(store, transaction),
     })
 }
 
@@ -111,8 +109,9 @@ fn a_correct_cluster_is_clean_though_it_refuses_hangs_up_and_loses_replies() {
 #[test]
 fn the_audit_finds_one_transfer_that_is_lost_doubled_or_partial() {
     let without_token = |transaction| Transaction { token: None, ..transaction };
-    let lost =
-        once(|_, transaction| correct(&mut Store::default(), without(transaction, |step| !step.op.writes())));
+    let lost = striking_one(|_, transaction| {
+        correct(&mut Store::default(), without(transaction, |step| !step.op.writes()))
+    });
     assert_finds(&lost, Violation::WrongBalance);
     assert_finds(&lost, Violation::ChangedOutcome);
 
@@ -128,7 +127,7 @@ fn the_audit_finds_one_transfer_that_is_lost_doubled_or_partial() {
     });
     assert_finds(&refused_but_applied, Violation::WrongBalance);
 
-    let partial = once(|store, transaction| {
+    let partial = striking_one(|store, transaction| {
         correct(store, without(transaction, |step| matches!(step.op, Op::Add(1..))))
     });
     assert_finds(&partial, Violation::MoneyNotConserved);
@@ -136,9 +135,9 @@ fn the_audit_finds_one_transfer_that_is_lost_doubled_or_partial() {
 
 #[test]
 fn the_audit_finds_a_false_decline_and_a_reply_that_cannot_be() {
-    assert_finds(&lying_about_one(|| declined(0)), Violation::FalseDecline);
+    assert_finds(&striking_one(|_, _| declined(0)), Violation::FalseDecline);
     assert_finds(
-        &lying_about_one(|| Response::Answer(Answer::Rejected(Rejection::Conflict))),
+        &striking_one(|_, _| Response::Answer(Answer::Rejected(Rejection::Conflict))),
         Violation::WrongReply,
     );
 }
