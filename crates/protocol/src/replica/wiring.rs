@@ -62,6 +62,7 @@ impl Replica {
                 }
             }
             Input::PeerLost(peer) => {
+                self.gossip.on_peer_lost(peer, cx);
                 self.scheduler.iter_mut().for_each(|scheduler| scheduler.awaited.on_lost(peer));
                 // Every node of the cluster may have had a link to it. Were they all to look for its successor, their
                 // probes would hold up the election. One that has no work finds out when it next sends something.
@@ -213,7 +214,7 @@ impl Replica {
             Routing::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),
             Routing::HigherBallot(_) => {}
             Routing::Gossip(map) => {
-                self.gossip.receive(&map, cx);
+                self.gossip.receive(from, &map, cx);
                 self.compare_rosters(from, map.roster_version)
             }
             Routing::AskRoster(version) => self.compare_rosters(from, version),

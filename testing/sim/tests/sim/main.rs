@@ -46,6 +46,7 @@ mod late_writes;
 mod listings;
 mod load;
 mod missed_entries;
+mod missed_moves;
 mod moves;
 mod mutants;
 mod neighbours;

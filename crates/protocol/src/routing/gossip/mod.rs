@@ -9,12 +9,14 @@
 //! wave floods the cluster, repairs whatever was lost, and has every node announce a change of its own leader at once for
 //! the next three seconds. So the cost depends neither on how many nodes are asked, nor on how often.
 //!
-//! The state also has the ranges of slots that have moved, which merge by their epochs. News of those goes out at once.
+//! The state also has the ranges of slots that have moved, which merge by their epochs. News of those goes out at once, and is
+//! [repeated](reminders) until each neighbour has it.
 //!
 //! It has only the version of the roster. A node that hears of a later one asks for it, and so does one that [expects one](expects_roster).
 //!
 //! The leaders are only a hint for clients. Transactions find leaders through the [`Directory`](crate::routing::Directory).
 
+mod reminders;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +25,7 @@ use std::sync::Arc;
 
 use skein_data::{ShardId, SlotMap};
 
+use self::reminders::Reminders;
 use crate::context::Context;
 use crate::{Ballot, LeaderMap, NodeId, Now, Routing, Settings};
 
@@ -46,6 +49,7 @@ pub(crate) struct Gossip {
     quiet_until_us: u64,
     /// When it next asks for a roster that it expects, and how often it has done so.
     asking: Option<(u64, usize)>,
+    reminders: Reminders,
 }
 
 impl Gossip {
@@ -64,6 +68,7 @@ impl Gossip {
             has_news: false,
             quiet_until_us: 0,
             asking: None,
+            reminders: Reminders::default(),
         }
     }
 
@@ -104,8 +109,13 @@ impl Gossip {
         }
     }
 
-    pub fn receive(&mut self, theirs: &LeaderMap, cx: &mut Context) {
-        if *theirs == *self.map || theirs.ballots.len() != self.map.ballots.len() {
+    pub fn on_peer_lost(&mut self, peer: NodeId, cx: &Context) {
+        self.reminders.forget(peer, cx);
+    }
+
+    pub fn receive(&mut self, from: NodeId, theirs: &Arc<LeaderMap>, cx: &mut Context) {
+        self.reminders.hear(from, theirs);
+        if *theirs == self.map || theirs.ballots.len() != self.map.ballots.len() {
             return;
         }
         // Either the sender is behind this node, or this node's other neighbours may be.
@@ -129,21 +139,19 @@ impl Gossip {
             (map.moved, map.roster_version) = (moved, cx.settings.slots.roster().version());
             map.ballots.resize(cx.settings.slots.shards().into(), Ballot::default());
             self.has_news |= !map.moved.is_empty() || map.roster_version > 0;
+            if !map.moved.is_empty() {
+                self.reminders.schedule(cx);
+            }
             self.asking = expects_roster(cx).then(|| self.asking.unwrap_or_default());
         }
         if self.has_news && cx.now_us >= self.quiet_until_us {
             (self.has_news, self.quiet_until_us) = (false, cx.now_us + cx.timing.sweep_us);
-            // The graph is laid over the shards' ranks, since their numbers may have gaps.
-            let shards = Vec::from_iter(cx.settings.slots.present());
-            if let Ok(rank) = shards.binary_search(&cx.me.shard) {
-                let me = NodeId { shard: rank as ShardId, ..cx.me };
-                for node in neighbours(me, shards.len() as u16, cx.settings.replicas) {
-                    let node = NodeId { shard: shards[usize::from(node.shard)], ..node };
-                    cx.send(node, Routing::Gossip(self.map.clone()));
-                }
+            for node in own_neighbours(cx) {
+                cx.send(node, Routing::Gossip(self.map.clone()));
             }
         }
-        self.ask_for_roster(cx).min(if self.has_news { self.quiet_until_us } else { u64::MAX })
+        let remind_us = self.reminders.flush(&self.map, own_neighbours, cx);
+        self.ask_for_roster(cx).min(remind_us).min(if self.has_news { self.quiet_until_us } else { u64::MAX })
     }
 
     /// Asks one node after the other. Returns when to be called again.
@@ -167,6 +175,15 @@ fn expects_roster(cx: &Context) -> bool {
     let Settings { slots, listed_shards, .. } = &cx.settings;
     listed_shards.iter().chain([&cx.me.shard]).any(|&shard| shard >= slots.shards())
         || slots.roster().leaving.contains(&cx.me.shard)
+}
+
+/// The graph is laid over the shards' ranks, since their numbers may have gaps.
+fn own_neighbours(cx: &Context) -> Vec<NodeId> {
+    let shards = Vec::from_iter(cx.settings.slots.present());
+    let Ok(rank) = shards.binary_search(&cx.me.shard) else { return Vec::new() };
+    let ranked =
+        neighbours(NodeId { shard: rank as ShardId, ..cx.me }, shards.len() as u16, cx.settings.replicas);
+    ranked.into_iter().map(|node| NodeId { shard: shards[usize::from(node.shard)], ..node }).collect()
 }
 
 /// The nodes that `me` gossips with. Each of them has `me` as a neighbour too.

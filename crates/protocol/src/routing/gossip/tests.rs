@@ -12,7 +12,7 @@ const SIZES: [u16; 5] = [1, 2, 8, 60, 333];
 struct Cluster {
     nodes: Vec<(Gossip, Context)>,
     now: Now,
-    in_flight: Vec<(NodeId, Arc<LeaderMap>)>,
+    in_flight: Vec<(NodeId, NodeId, Arc<LeaderMap>)>,
     down: Vec<NodeId>,
     /// For each node: whom it has sent to, and how much.
     sent: Vec<(BTreeSet<NodeId>, usize)>,
@@ -55,15 +55,15 @@ impl Cluster {
     fn run_until(&mut self, end_us: u64) {
         while self.now.monotonic_us < end_us {
             self.now = Now { monotonic_us: self.now.monotonic_us + MS, wall_us: self.now.wall_us + MS };
-            for (to, map) in self.in_flight.drain(..).filter(|(to, _)| !self.down.contains(to)) {
+            for (from, to, map) in self.in_flight.drain(..).filter(|(_, to, _)| !self.down.contains(to)) {
                 let (gossip, cx) = &mut self.nodes[index(to)];
-                gossip.receive(&map, cx);
+                gossip.receive(from, &map, cx);
             }
             for ((gossip, cx), (links, messages)) in self.nodes.iter_mut().zip(&mut self.sent) {
                 (cx.now_us, cx.monotonic_us) = (self.now.monotonic_us, self.now.monotonic_us);
                 gossip.flush(cx);
                 while let Some(Effect::Send(to, Message::Routing(Routing::Gossip(map)))) = cx.effects.pop() {
-                    self.in_flight.push((to, map));
+                    self.in_flight.push((cx.me, to, map));
                     links.insert(to);
                     *messages += 1;
                 }

@@ -74,7 +74,7 @@ fn lose_a_flip(sound: u16) -> UncheckedCluster {
     cluster
 }
 
-/// Gossip that was lost is not repeated until there is news, as for a node that starts.
+/// A node that starts has news for its neighbours, whatever they had heard.
 fn resume_gossip(cluster: &mut UncheckedCluster) {
     cluster.loses = |_| false;
     cluster.isolated.clear();
