@@ -179,7 +179,9 @@ fn a_locked_cluster_under_a_supervisor_is_upgraded_by_its_admin_from_afar() {
     let spec = Spec { level: Some(PREVIOUS), locked: true, ..Spec::default() };
     let cluster = Cluster::start_after(spec, 2, |local, scratch| {
         std::os::unix::fs::symlink(previous_program(scratch), installed(scratch)).unwrap();
-        local.with_program(script(&format!("exec {:?} \"$@\" --supervised", installed(scratch)), scratch))
+        let others = format!("[ $1 = node ] || exec {SKEIN:?} \"$@\"");
+        let node = format!("exec {:?} \"$@\" --supervised", installed(scratch));
+        local.with_program(script(&format!("{others}\n{node}"), scratch))
     });
     fs::remove_file(installed(cluster.scratch.path())).unwrap();
     std::os::unix::fs::symlink(SKEIN, installed(cluster.scratch.path())).unwrap();
