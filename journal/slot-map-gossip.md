@@ -26,7 +26,7 @@ carries the whole state, three bytes a shard. That grows with the cluster, but i
 
 The gossip does not feed the directory by which transactions find leaders, and a gossip message that cannot be sent raises no
 doubt about a leader. So a wrong map can cost a client a hop, and nothing else. For that reason it has tests of its own, on up to
-999 nodes in memory, and no part in the simulator.
+999 nodes in memory, and no part in the simulator. The news of moves is [repeated until it has arrived](bugs/missed-move-is-never-heard-of.md).
 
 I first meant to spread the demand as a time to live. Each hop's delay then adds to it, so that a slow network could keep it alive for
 good. A numbered wave ends by construction. And the plain de Bruijn graph failed the test that removes each shard in turn: of three
