@@ -21,7 +21,7 @@ use skein_format::{Custody, Deposit, KeptSeal, SealClaim};
 
 use super::Group;
 use super::sealing::Sealing;
-use super::timers::ANSWER;
+use super::timers::{ANSWER, KEEPER};
 use crate::context::Context;
 use crate::{BootId, Effect, Health, MAX_REPLICAS, Mark, NodeId, Replicas};
 
@@ -104,9 +104,12 @@ impl Group {
         match &mut self.deposits.own {
             Own::Nothing | Own::Unneeded | Own::Handed(_) => {}
             Own::Asking { since_us, offers } => {
-                let has_waited = cx.now_us - *since_us.get_or_insert(cx.now_us) >= cx.timing.election_us;
                 let offers =
                     Vec::from_iter((0..).zip(*offers).filter_map(|(keeper, it)| Some((keeper, it?))));
+                // To take a slow peer for dead costs little, unless it is the one that could keep the seal.
+                let lacks_keeper = offers.len() + 1 < cx.settings.majority();
+                let patience_us = if lacks_keeper { KEEPER.us(cx) } else { cx.timing.election_us };
+                let has_waited = cx.now_us - *since_us.get_or_insert(cx.now_us) >= patience_us;
                 if has_waited || offers.len() >= cx.settings.majority() {
                     self.choose_keeper(&offers, cx);
                 } else {

@@ -23,6 +23,8 @@ pub(super) const UNFIT: Timer = Timer(1_000);
 pub(super) const STALL: Timer = Timer(3_000);
 /// How long an ack or a promise may take. A candidate that gave up sooner would only ask again, and wait as long.
 pub(super) const ANSWER: Timer = Timer(2_000);
+/// How long a process that stops looks for the keeper of its seal, while too few peers have answered for any start to succeed.
+pub(super) const KEEPER: Timer = Timer(1_000);
 /// The longest that a leader or a candidate waits for slow disks.
 pub(super) const HUNG: Timer = Timer(10_000);
 /// How long a leader's clock must be wrong. Clocks that are all being set do not jump at the same instant.

@@ -62,6 +62,22 @@ fn beside_a_dead_peer_each_machine_reboots_in_turn() -> TestResult {
 }
 
 #[test]
+fn so_it_does_if_its_only_peer_stalls_just_then() -> TestResult {
+    for (node, peer) in [(A, B), (B, A)] {
+        let mut shard = Shard::new(3)?;
+        shard.lose(&["s0c"])?;
+        shard.write("s0a")?;
+        shard.0.world.pause(peer, 700 * DELAY_US);
+        shard.0.world.deposit_seal(node);
+        shard.run(700)?;
+        shard.stop(node)?;
+        shard.reboot(node)?;
+        shard.read_the_write("s0a")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn so_it_does_among_five_beside_two_dead_peers() -> TestResult {
     let mut shard = Shard::new(5)?;
     shard.lose(&["s0d", "s0e"])?;
