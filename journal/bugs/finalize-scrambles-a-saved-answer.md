@@ -1,6 +1,6 @@
 # Finalizing an upgrade scrambled a saved answer
 
-Status: fixed for commits. A saved rejection can still name a neighbouring command.
+Status: fixed. [Rejections](saved-rejection-names-a-neighbour.md) were fixed later.
 
 ## How it showed
 
@@ -16,14 +16,14 @@ A token saves outputs by position. `XINFO GROUPS` and `XINFO STREAM FULL` have o
 
 Giving level 1 a filler step would not do: nodes of 0.2.0 at level 1 would misread that, and their tokens would still have to be read.
 
-## What is left
+## What was left
 
 A rejection has only a position. It is read in the layout in which that step could have caused it. If both fit, as with two `REQUIRE`s in a row, the resend has the right outcome, but the number of a command next to the right one.
 0.2.0 saves the same bytes for the first at level 2 as for the second at level 1, and this release must save what 0.2.0 does. It takes a cluster that leaves level 1 within the token's lifetime.
 
 ## Tests
 
-`crates/commands/tests/session/levels`. `a_saved_rejection_that_fits_two_commands_names_the_same_one_at_every_level` is expected to fail.
+`crates/commands/tests/session/levels`.
 `releases.rs` resends every command at every level, against the records that the code of 0.1.0 and 0.2.0 saved for it.
 
 ## Cost

@@ -12,7 +12,6 @@ use skein_data::limits::MAX_STEPS;
 use skein_data::script::Eval;
 use skein_data::{Blob, TokenUse};
 
-use crate::Args;
 use crate::error::Error;
 use crate::family::{conditions, scripts};
 use crate::fingerprint::Fingerprint;
@@ -20,6 +19,7 @@ use crate::limits::MAX_PENDING_BYTES;
 use crate::plan::Plan;
 use crate::reply::{Queued, ReplyFormat, Shape};
 use crate::saved_answer::Traces;
+use crate::{Args, NodeInfo};
 
 /// The initial capacity of a block. Most blocks never need more.
 const USUAL_COMMANDS: usize = 10;
@@ -131,7 +131,7 @@ impl Block {
         }
     }
 
-    pub fn queue_once(&mut self, args: Args) -> Result<(), Error> {
+    pub fn queue_once(&mut self, args: Args, node: &dyn NodeInfo) -> Result<(), Error> {
         if self.len() > 0 {
             return Err(Error::Invalid("ONCE must be the first command after MULTI"));
         }
@@ -139,6 +139,9 @@ impl Block {
             self.plan_next(|plan| {
                 plan.set_token(args, TokenUse::Once { fingerprint: 0 }).map(|()| Shape::Ok)
             });
+            if let (Some(once), Some(token)) = (self.queued.first_mut(), &self.plan.transaction.token) {
+                once.traces.note_token(token, node);
+            }
         }
         Ok(())
     }

@@ -160,6 +160,8 @@ pub(crate) enum Error {
     InCommand { index: usize, cause: Box<Error> },
     #[error("DECLINED {0} the requirement is not met; nothing was applied")]
     Declined(usize),
+    #[error("DECLINED a requirement is not met; nothing was applied")]
+    DeclinedSomewhere,
     #[error("REFUSED {0}")]
     Refused(String),
     #[error("ERR this token was used for other commands; give each transaction a token of its own")]

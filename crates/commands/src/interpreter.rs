@@ -393,7 +393,7 @@ impl Interpreter {
                     }
                 }
             },
-            Action::Control(control) => return self.control(control, args),
+            Action::Control(control) => return self.control(control, args, node),
         }))
     }
 
@@ -430,7 +430,7 @@ impl Interpreter {
         Ok(Work::Run(plan, ReplyFormat::Command(shape)))
     }
 
-    fn control(&mut self, control: Control, args: Args) -> Result<Option<Work>, Error> {
+    fn control(&mut self, control: Control, args: Args, node: &dyn NodeInfo) -> Result<Option<Work>, Error> {
         Ok(Some(match (control, &mut self.block) {
             (Control::Async, block) => {
                 let id = parse_integer(args[0]).and_then(|id| u64::try_from(id).ok());
@@ -474,7 +474,7 @@ impl Interpreter {
             (Control::Watch, Some(_)) => self.non_fatal_error("WATCH inside MULTI is not allowed")?,
             (Control::Unwatch, _) => Work::Unwatch(OK),
             (Control::Once, block) => {
-                block.as_mut().expect("the table keeps ONCE inside blocks").queue_once(args)?;
+                block.as_mut().expect("the table keeps ONCE inside blocks").queue_once(args, node)?;
                 Work::Reply(QUEUED)
             }
             (Control::Outcome, _) => {

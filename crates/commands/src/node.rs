@@ -82,6 +82,10 @@ pub trait NodeInfo: ScriptHost {
     fn knows_level(&self) -> bool {
         true
     }
+    /// A Unix time by which the cluster had left level 1. `None` if it has not, or began above that.
+    fn left_first_level_ms(&self) -> Option<u64> {
+        None
+    }
     /// The scripts that it knows.
     fn scripts(&self) -> &ScriptCache;
     /// A shard's nodes, with the one believed to lead first. One that is leaving, or has left, has none.

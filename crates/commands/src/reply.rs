@@ -11,7 +11,7 @@ use crate::filter::{Filter, kind_name};
 use crate::group_reply::GroupShape;
 use crate::key_scan::KeyScan;
 use crate::resp::{Writer, score_text};
-use crate::saved_answer::{Outline, Traces, translate};
+use crate::saved_answer::{Outline, Traces, is_ambiguous, translate, without_number};
 use crate::stream_reply::StreamShape;
 
 /// The outputs of some steps, with their positions.
@@ -109,6 +109,13 @@ impl ReplyFormat {
 
     pub fn write(&self, answer: &Result<Answer, Error>, out: &mut Writer) {
         let translated = match (self, answer) {
+            (Self::Block(queued), Ok(answer))
+                if is_ambiguous(queued.iter().map(Queued::outline), answer)
+                    && let Some(error) = without_number(answer) =>
+            {
+                out.error(&error);
+                return;
+            }
             (Self::Block(queued), Ok(answer)) => {
                 translate(queued.iter().map(Queued::outline), answer).map(Ok)
             }

@@ -4,7 +4,17 @@
 //! `XINFO GROUPS` and `XINFO STREAM FULL` break that rule, and released nodes depend on it: at level 1 they are **short**, and lack
 //! their last step. A level only rises, so the short ones of a block are its first ones.
 
-use skein_data::{Answer, Op, Precision, Rejection, Step, StepError};
+use skein_data::script::Cause;
+use skein_data::{Answer, Op, Precision, Rejection, Step, StepError, Token};
+
+use crate::NodeInfo;
+use crate::error::Error;
+
+/// How far a client's clock is taken to be ahead at most.
+const CLOCK_SLACK_MS: u64 = 5_000;
+
+/// No more layouts are compared.
+const MAX_LAYOUTS: usize = 32;
 
 /// What one command's steps can put in an answer.
 #[derive(Clone, Copy)]
@@ -13,6 +23,8 @@ pub(crate) struct Traces {
     can_decline: bool,
     /// It is a script, or a `PTTL`, which fails like one if it reads a second clock.
     can_raise: bool,
+    /// It is the `ONCE` of a block that may have been answered at level 1.
+    is_old_token: bool,
 }
 
 impl Traces {
@@ -22,7 +34,13 @@ impl Traces {
             outputs: steps.iter().filter(|step| !is_silent(&step.op)).count() as u16,
             can_decline: matches!(steps, [Step { op: Op::Require(_), .. }, ..]),
             can_raise: matches!(steps, [step] if matches!(step.op, Op::Eval(_)) || step.shows_time() == Some(Precision::Millis)),
+            is_old_token: false,
         }
+    }
+
+    pub fn note_token(&mut self, token: &Token, node: &dyn NodeInfo) {
+        let times_ms = token.sent_ms.zip(node.left_first_level_ms());
+        self.is_old_token = times_ms.is_some_and(|(sent_ms, left_ms)| sent_ms <= left_ms + CLOCK_SLACK_MS);
     }
 }
 
@@ -33,6 +51,38 @@ pub(crate) struct Outline {
     pub traces: Traces,
     /// `None` if it has the same steps at every level.
     pub is_short: Option<bool>,
+}
+
+/// Whether `answer` is a rejection that may have been saved in several layouts, and names another command in each.
+pub(crate) fn is_ambiguous(queued: impl Iterator<Item = Outline> + Clone, answer: &Answer) -> bool {
+    let position = match answer {
+        Answer::Rejected(Rejection::Declined { position } | Rejection::Failed { position, .. }) => *position,
+        Answer::ScriptFailed(failure) => failure.position,
+        _ => return false,
+    };
+    if !queued.clone().next().is_some_and(|once| once.traces.is_old_token) {
+        return false;
+    }
+    let queued = &Vec::from_iter(queued);
+    let all = queued.iter().filter(|command| command.is_short.is_some()).count();
+    let layouts = (0..=all).map(|short| Layout::new(queued, short)).filter(|layout| layout.explains(answer));
+    let mut commands = layouts.map(|layout| layout.command_at(position));
+    all >= MAX_LAYOUTS || commands.next().is_some_and(|first| commands.any(|other| other != first))
+}
+
+/// The reply to an [ambiguous](is_ambiguous) rejection. `None` if the usual one names no command either.
+pub(crate) fn without_number(answer: &Answer) -> Option<Error> {
+    let cause = match answer {
+        Answer::Rejected(rejection) => &Cause::Rejected(*rejection),
+        Answer::ScriptFailed(failure) => &failure.cause,
+        _ => return None,
+    };
+    match cause {
+        Cause::Rejected(Rejection::Declined { .. }) => Some(Error::DeclinedSomewhere),
+        Cause::Rejected(Rejection::Failed { error, .. }) => Some(Error::from(*error).aborts()),
+        Cause::Error(text) => Some(Error::Script(String::from_utf8_lossy(text).into()).aborts()),
+        Cause::Rejected(Rejection::Conflict) | Cause::NoSuchScript => None,
+    }
 }
 
 /// The answer in the positions of `queued`, or `None` if it has those already.
@@ -49,7 +99,10 @@ pub(crate) fn translate(queued: impl Iterator<Item = Outline> + Clone, answer: &
             (planned + own).checked_sub(outputs.len())?
         }
         // A rejection has one position, which may fit several layouts.
-        _ => [own, all, 0].into_iter().find(|&short| Layout::new(queued, short).explains(answer))?,
+        _ => [own, all, 0]
+            .into_iter()
+            .chain(1..all.min(MAX_LAYOUTS))
+            .find(|&short| Layout::new(queued, short).explains(answer))?,
     };
     if short == own {
         return None;

@@ -6,7 +6,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU16};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use skein_data::{Level, Levels};
@@ -19,20 +20,29 @@ use crate::release::release;
 pub(crate) struct OwnLevels {
     active: AtomicU16,
     bound: AtomicU16,
+    founding: Level,
     has_asked: AtomicBool,
+    /// Once it is above level 1, a Unix time by which it was.
+    left_first_ms: AtomicU64,
     /// Locked for as long as a save takes, even if nobody waits for that any more.
     dir: Arc<tokio::sync::Mutex<DataDir>>,
     /// The levels of each peer, as of its last handshake.
     peers: Mutex<HashMap<NodeId, Levels>>,
 }
 
+fn unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
 impl OwnLevels {
-    pub fn new(dir: DataDir) -> Self {
+    pub fn new(dir: DataDir, founding: Level) -> Self {
         let Levels { active, bound, .. } = dir.levels_found();
         Self {
             active: active.0.into(),
             bound: bound.0.into(),
+            founding,
             has_asked: false.into(),
+            left_first_ms: unix_ms(dir.levels_saved_by().unwrap_or_else(SystemTime::now)).into(),
             dir: Arc::new(dir.into()),
             peers: Mutex::default(),
         }
@@ -41,6 +51,10 @@ impl OwnLevels {
     /// The one place that says what this node may use.
     pub fn active(&self) -> Level {
         Level(self.active.load(SeqCst))
+    }
+
+    pub fn left_first_ms(&self) -> Option<u64> {
+        (self.founding.is_first() && !self.active().is_first()).then(|| self.left_first_ms.load(SeqCst))
     }
 
     /// Whether its active level is the cluster's. A disk that is new, empty or restored may be behind.
@@ -90,6 +104,9 @@ impl OwnLevels {
         if new != old {
             let saved = tokio::task::spawn_blocking(move || dir.save_levels(new).map(|()| dir));
             let _dir = saved.await.map_err(std::io::Error::other)??;
+            if old.active.is_first() {
+                self.left_first_ms.store(unix_ms(SystemTime::now()), SeqCst);
+            }
             self.bound.store(new.bound.0, SeqCst);
             self.active.store(new.active.0, SeqCst);
             tracing::info!(bound = %new.bound, active = %new.active, "its level has risen");

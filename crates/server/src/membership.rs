@@ -60,7 +60,7 @@ impl Membership {
     pub fn load(me: NodeId, own: NodeConfig, config: Config, dir: DataDir) -> Self {
         let current = RwLock::new(Arc::new(Config { learners: Vec::new(), ..config.clone() }));
         let (withheld, unplaced, saving) = Default::default();
-        let levels = OwnLevels::new(dir.clone());
+        let levels = OwnLevels::new(dir.clone(), config.founding_level);
         let (settings, started_ms) = (config.settings(), crate::clock::unix_us() / 1_000);
         let membership =
             Self { me, own, settings, started_ms, levels, current, withheld, unplaced, config, dir, saving };

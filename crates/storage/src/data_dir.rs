@@ -196,6 +196,11 @@ impl DataDir {
         self.levels
     }
 
+    /// A time by which its levels had been saved, if the file system tells.
+    pub fn levels_saved_by(&self) -> Option<std::time::SystemTime> {
+        Identity::written_at(&self.path)
+    }
+
     /// Saves higher levels, durably.
     pub fn save_levels(&self, levels: Levels) -> Result<(), Error> {
         // A folder that has been emptied meanwhile must not look used.

@@ -32,6 +32,10 @@ impl Identity {
         }
     }
 
+    pub fn written_at(folder: &Path) -> Option<std::time::SystemTime> {
+        std::fs::metadata(folder.join(IDENTITY)).and_then(|file| file.modified()).ok()
+    }
+
     /// Makes the folder this node's, durably.
     pub fn write(folder: &Path, Owner { cluster, shard, node }: &Owner, levels: Levels) -> Result<(), Error> {
         let mut text = format!("format {FORMAT}\ncluster {cluster}\nshard {shard}\nnode {node}\n");

@@ -27,6 +27,7 @@ pub struct Memory {
     /// Its active level, unless that is the newest.
     pub level: Option<skein_data::Level>,
     pub doubts_level: bool,
+    pub left_first_level_ms: Option<u64>,
     pub transactions: u64,
     pub steps: usize,
     pub scripts: ScriptCache,
@@ -176,6 +177,10 @@ impl NodeInfo for Memory {
 
     fn level(&self) -> skein_data::Level {
         self.level.unwrap_or(skein_data::Level::NEWEST)
+    }
+
+    fn left_first_level_ms(&self) -> Option<u64> {
+        self.left_first_level_ms
     }
 
     fn knows_level(&self) -> bool {

@@ -132,6 +132,10 @@ impl NodeInfo for SessionHost {
         self.membership.levels.active()
     }
 
+    fn left_first_level_ms(&self) -> Option<u64> {
+        self.membership.levels.left_first_ms()
+    }
+
     fn knows_level(&self) -> bool {
         self.membership.levels.is_settled()
     }

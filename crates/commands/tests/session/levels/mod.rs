@@ -71,9 +71,33 @@ fn a_saved_rejection_can_fit_two_commands_and_stays_a_rejection() {
 }
 
 #[test]
-#[should_panic(expected = "the resend differs")]
-fn a_saved_rejection_that_fits_two_commands_names_the_same_one_at_every_level() {
-    assert_resend_reads_the_same("XINFO GROUPS s; REQUIRE s EXISTS; REQUIRE s ABSENT; EXEC", "-DECLINED");
+fn a_saved_rejection_that_fits_two_commands_names_neither() {
+    for (commands, reply) in [
+        ("REQUIRE s EXISTS; REQUIRE s ABSENT; REQUIRE s EXISTS", "-DECLINED a requirement is not met"),
+        (
+            "EVAL return(1) 0; EVAL redis.call([[REQUIRE]],[[s]],[[ABSENT]]) 0; EVAL return(1) 0",
+            "-DECLINED a requirement is not met",
+        ),
+        (
+            "INCR n; INCR owner; INCR n",
+            "-EXECABORT Transaction discarded because of: value is not an integer",
+        ),
+        ("GET owner; REQUIRE s ABSENT", "-DECLINED 3 "),
+    ] {
+        for saved_at in levels() {
+            let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+            let block = format!("MULTI; ONCE t SENT 0; XINFO GROUPS s; {commands}; EXEC");
+            let first = ask(memory, session, saved_at, &format!("{KEYS}; {block}"));
+            assert!(first.contains(" 3 "), "{first}");
+            memory.left_first_level_ms = Some(0);
+            let again = ask(memory, session, Level::NEWEST, &block);
+            assert!(again.starts_with(reply), "{commands} from level {saved_at}: {again}");
+
+            memory.window.now_ms = 6_000;
+            let later = block.replace("t SENT 0", "u SENT 6000");
+            (0..2).for_each(|_| assert_eq!(ask(memory, session, Level::NEWEST, &later), first));
+        }
+    }
 }
 
 /// Version 0.2.0 runs such a block. Here the level goes back before `EXEC`, which would else be refused.
