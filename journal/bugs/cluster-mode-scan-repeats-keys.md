@@ -26,7 +26,3 @@ A repeated key is the lesser harm, and Redis's `SCAN` allows it.
 ## Test
 
 `slot_map::a_scan_of_each_master_across_a_removal_repeats_no_key` is expected to fail.
-
-## Scripts
-
-A script's `KEYS` lists the keys of all shards at every cluster port, where the plain command lists one share. 43785e40 had a fix and its test. They were undone with [the counts of subscribers](publish-counts-only-one-nodes-subscribers.md), and for no fault of their own.

@@ -136,6 +136,10 @@ impl Interpreter {
         self.client.visible_shard = Some(shard);
     }
 
+    pub fn visible_shard(&self) -> Option<ShardId> {
+        self.client.visible_shard
+    }
+
     pub fn is_between_units(&self) -> bool {
         self.block.is_none() && self.tag.is_none() && !self.lacks_multi
     }

@@ -3,9 +3,12 @@
 //! A cluster-mode client asks every master of its map, and may keep that map for ever, since no node answers `MOVED`. So a shard's
 //! *share* does not follow its slots, and every map names every shard that has one. Then any map covers each key once.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use skein_data::{ShardId, SlotMap, SlotRange, Timestamp};
+use skein_data::{Blob, ShardId, SlotMap, SlotRange, Timestamp, slot_of};
+
+use crate::error::Error;
 
 /// The slots with which `shard` was founded, wherever they are now. The first active shard also has those of the shards that have left.
 /// A map that still names one of those gets an error there.
@@ -16,6 +19,23 @@ pub(crate) fn share(map: &SlotMap, shard: ShardId) -> Vec<RangeInclusive<u16>> {
         .filter(|&(_, founder)| heir(founder) == Some(shard))
         .map(|(slots, _)| slots)
         .collect()
+}
+
+/// Those of `names` that a script's `KEYS` shows. A client sends a script to the owner of its `declared` keys, so it sees their slots too.
+pub(crate) fn shown_to_script(
+    mut names: Vec<Blob>,
+    declared: &[Blob],
+    visible_shard: Option<ShardId>,
+    map: &SlotMap,
+) -> Result<Vec<Blob>, Error> {
+    let Some(shard) = visible_shard else { return Ok(names) };
+    if map.roster().is_closed(shard) {
+        return Err(Error::ShardLeaves);
+    }
+    let (share, declared) = (share(map, shard), BTreeSet::from_iter(declared.iter().map(|key| slot_of(key))));
+    let is_shown = |slot| declared.contains(&slot) || share.iter().any(|slots| slots.contains(&slot));
+    names.retain(|name| is_shown(slot_of(name)));
+    Ok(names)
 }
 
 /// The map for cluster-mode clients. It cannot name a shard without slots, so one that has a share borrows a slot there.

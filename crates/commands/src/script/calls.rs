@@ -1,7 +1,7 @@
 //! `redis.call`: a script's commands go through the same table and the same planners as a client's.
 
 use skein_data::script::{Eval, Recorder};
-use skein_data::{Level, Output, Step};
+use skein_data::{Level, Output, ShardId, Step};
 use skein_lua::{Host, Stop};
 
 use super::counts::Counts;
@@ -19,6 +19,7 @@ use crate::plan::{Plan, is, name};
 use crate::procedure::{Access, Procedure};
 use crate::reply::Shape;
 use crate::resp::{Protocol, Writer};
+use crate::shares::shown_to_script;
 use crate::subscribers::Kind;
 use crate::table::{self, Action, Command, Scope};
 
@@ -39,6 +40,7 @@ pub(super) struct Calls<'r, 'a> {
     plan: Plan,
     outputs: Vec<(u32, Output)>,
     pub has_read_time: bool,
+    pub visible_shard: Option<ShardId>,
     counts: &'r mut Counts,
     patterns: &'r mut Patterns,
     /// A call would have gone otherwise at a higher level.
@@ -116,6 +118,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             plan,
             outputs,
             has_read_time: false,
+            visible_shard: None,
             counts,
             patterns,
             lacks_level: false,
@@ -154,6 +157,9 @@ impl<'r, 'a> Calls<'r, 'a> {
             (_, _, "keys") if self.eval.level >= Level::THIRD => {
                 let position = self.position();
                 let names = self.patterns.keys(pattern(args[0])?, position, self.recorder)?;
+                let declared = &self.eval.words[..self.eval.keys];
+                let names =
+                    shown_to_script(names, declared, self.visible_shard, self.recorder.source().slots())?;
                 names.iter().fold(out.array(names.len()), |out, name| out.bulk(name));
             }
             (_, _, "time") => {

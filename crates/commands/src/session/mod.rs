@@ -313,7 +313,7 @@ impl Session {
                     Some((id, Request::Run(Attempt { transaction, .. })))
                         if transaction.scripts().next().is_some() =>
                     {
-                        self.scripts.start(id, transaction, node);
+                        self.scripts.start(id, transaction, self.interpreter.visible_shard(), node);
                     }
                     Some((id, Request::Run(mut attempt))) => {
                         attempt.transaction.fail_if_two_clocks(node.slot_map());

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::script::Eval;
-use skein_data::{Answer, Level, Map, Op, Transaction, Warm};
+use skein_data::{Answer, Level, Map, Op, ShardId, Transaction, Warm};
 
 use super::pace::Pace;
 use super::{Request, RequestId};
@@ -116,7 +116,13 @@ pub(super) enum Need {
 }
 
 impl Scripts {
-    pub fn start(&mut self, id: RequestId, mut program: Transaction, node: &dyn NodeInfo) {
+    pub fn start(
+        &mut self,
+        id: RequestId,
+        mut program: Transaction,
+        visible_shard: Option<ShardId>,
+        node: &dyn NodeInfo,
+    ) {
         // It may have risen since the scripts were queued.
         let (is_known, level) = (node.knows_level(), node.level());
         for step in &mut program.steps {
@@ -126,6 +132,7 @@ impl Scripts {
         }
         let mut execution = Execution::new(program, node);
         execution.doubts_level = !is_known && level < Level::GROUPS;
+        execution.visible_shard = visible_shard;
         if is_merged(&execution) {
             execution.inherit(std::mem::take(&mut self.legacy));
         }

@@ -14,6 +14,7 @@ mod merged;
 mod pipelines;
 mod resends;
 mod scripts;
+mod shares;
 mod stamps;
 mod transcripts;
 mod turns;
