@@ -24,6 +24,9 @@ On real processes the reader then got all of 54 entries, against 18 before. That
 A flush now reads the streams too, and so does a shard that decides a script last. A model testing clients found the second gap: its reader missed 19 of 20 entries.
 In a pipeline, a `FLUSHALL`, a `SET` with options, an `EXPIRE` of 0, and an `XADD` whose trim would remove an entry of its own transaction now also begin a new one.
 
+A model testing that found a reader missing 12 of 12 entries before a pipelined `EXPIREAT` in the past. Only a lifetime of 0 counted as a removal. Now any deadline less than a second ahead does, and so do `SET … XX` and
+the storing of a collection, as by `RESTORE … REPLACE`. `GETEX` cannot change a stream. Such a command costs its pipeline a round after an `XADD` to its key, and the common `EXPIRE s 3600` does not.
+
 ## Readers that cannot be answered from the past
 
 `XREADGROUP` writes. And a result of one stream cannot say that the reader's other streams had nothing at that instant. So these must really go first.
@@ -45,7 +48,9 @@ On real processes and an overloaded machine, three kinds of reader got 106 of 10
 - **A failover or a move.** A result is only in the leader's memory. To survive those, every waiter would have to be in the log.
 - **Pipelined scripts, and a pipeline that is behind.** Their units share a transaction, in which the entry comes and goes. An attempt ended the transaction there too, and after any script with an `XADD`.
   The readers got their entries. But of a pipeline of 4,000 such commands only 1,947 ran before the rest were refused for their age, and of 4,000 scripts 999. All run now.
-- **A removal that does not wait, for a reader in a group or of several streams.** That is one which leaves the newest entry, an `EXPIREAT` in the past, or a `RENAME`. A model testing the fix found the first and the last, and no fix was tried.
+- **A removal that does not wait, for a reader in a group or of several streams.** That is one which leaves the newest entry, a `RENAME`, or a `COPY … REPLACE`. No fix was tried.
+  The last two are procedures. Their part probably comes with the steps of a wrong guess, and gets its removal only when the leader runs it again. That was not traced.
+- **A lifetime that ends by itself before the reader has read.** No command removes the entry then, so nothing is kept and nothing waits.
 
 ## Tests
 

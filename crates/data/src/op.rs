@@ -126,11 +126,17 @@ impl Op {
         }
     }
 
-    /// Whether it is meant to delete or replace its key's whole value, at once.
-    pub fn discards_value(&self) -> bool {
+    /// Whether it is meant to delete or replace its key's whole value, in less than a second from the Unix time `now_ms`.
+    pub fn discards_value(&self, now_ms: u64) -> bool {
+        const SOON_MS: u64 = 1_000;
         match self {
-            Self::Expiry(op) => matches!(**op, ExpiryOp::Set { .. } | ExpiryOp::Limit(Deadline::In(0), _)),
-            _ => matches!(self, Self::Delete | Self::Set(_)),
+            Self::Expiry(op) => match **op {
+                ExpiryOp::Limit(Deadline::In(lifetime_ms), _) => lifetime_ms < SOON_MS,
+                ExpiryOp::Limit(Deadline::At(at_ms), _) => at_ms.saturating_sub(now_ms) < SOON_MS,
+                _ => matches!(**op, ExpiryOp::Set { .. }),
+            },
+            Self::Collection(op) => matches!(**op, CollectionOp::Store(_)),
+            _ => matches!(self, Self::Delete | Self::Set(_) | Self::SetIf(..)),
         }
     }
 

@@ -131,7 +131,7 @@ impl<'a> Combination<'a> {
                 Keep::Newest(kept) => kept <= added,
                 Keep::From(kept_id) => kept_id > first_id,
             },
-            (_, Some(_)) => step.op.discards_value(),
+            (_, Some(_)) => step.op.discards_value(self.host.unix_us() / 1_000),
             (_, None) => matches!(step.op, Op::Flush),
         };
         self.traits.adds_entries && plan.steps().iter().any(|step| removes(step) || replaces(step))

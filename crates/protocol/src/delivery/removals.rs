@@ -53,7 +53,7 @@ impl Removals {
 }
 
 /// Whether `op` can remove a stream's entry `last_id`. Counts the entries that its part has `added` behind that.
-fn removes_last(op: &Op, last_id: StreamId, added: &mut u64) -> bool {
+fn removes_last(op: &Op, last_id: StreamId, added: &mut u64, now_ms: u64) -> bool {
     let trim = match op {
         Op::Collection(op) if let CollectionOp::Stream(op) = &**op => match op {
             StreamOp::Add { trim, .. } => {
@@ -64,7 +64,7 @@ fn removes_last(op: &Op, last_id: StreamId, added: &mut u64) -> bool {
             StreamOp::Delete(ids) => return ids.iter().any(|&id| id >= last_id),
             _ => None,
         },
-        op => return op.discards_value(),
+        op => return op.discards_value(now_ms),
     };
     trim.is_some_and(|trim| match trim.keep {
         Keep::Newest(kept) => kept <= *added,
@@ -108,10 +108,10 @@ impl Scheduler {
     }
 
     fn endangered_streams(&self, part: &Part, cx: &mut Context) -> Vec<Blob> {
-        let mut added = BTreeMap::new();
+        let (mut added, now_ms) = (BTreeMap::new(), cx.wall_us / 1_000);
         let steps = part.steps.iter().filter(|step| {
             let last_id = self.awaited.last_id(&step.key.name);
-            last_id.is_some_and(|id| removes_last(&step.op, id, added.entry(&step.key).or_default()))
+            last_id.is_some_and(|id| removes_last(&step.op, id, added.entry(&step.key).or_default(), now_ms))
         });
         let flushed =
             part.flushes().then(|| self.awaited.keys()).into_iter().flatten().inspect(|_| cx.count_steps(1));

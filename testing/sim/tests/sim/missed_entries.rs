@@ -132,6 +132,34 @@ fn every_kind_of_reader_gets_an_entry_that_the_next_command_removes() -> TestRes
 }
 
 #[test]
+fn every_kind_of_reader_gets_an_entry_of_a_stream_that_expires_at_once() -> TestResult {
+    for removal in ["EXPIREAT {b} 1", "PEXPIREAT {b} 0", "PEXPIRE {b} 1", "SET {b} text EXAT 1"] {
+        for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
+            check_reader_gets_first_entry(read, &[ADD, removal])?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn every_kind_of_reader_gets_an_entry_of_a_stream_that_a_conditional_set_replaces() -> TestResult {
+    for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
+        check_reader_gets_first_entry(read, &[ADD, "SET {b} text XX"])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn every_kind_of_reader_gets_an_entry_of_a_stream_that_a_restore_replaces() -> TestResult {
+    // The payload is a set with one member.
+    let restore = r#"RESTORE {b} 0 "\x02\x01\x01\x6d\x09\x00\x16\x0e\xe7\x9b\xb4\x00\xc6\x01" REPLACE"#;
+    for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
+        check_reader_gets_first_entry(read, &[ADD, restore])?;
+    }
+    Ok(())
+}
+
+#[test]
 fn readers_get_an_entry_that_a_transaction_of_several_removes() -> TestResult {
     for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
         check_reader_gets_first_entry(read, &[ADD, "FLUSHALL"])?;
@@ -173,6 +201,7 @@ fn a_paused_reader_delays_only_the_removal_of_its_entry_and_briefly() -> TestRes
         ("XADD {b} MAXLEN 2 2-1 f second", 12),
         ("XDEL {b} 1-0", 12),
         ("EXPIRE {b} 9", 12),
+        ("EXPIREAT {b} 9000000000", 12),
     ] {
         let mut clients = Clients::new()?;
         clients.send("s1b", &[IN_GROUP], 30)?;
@@ -238,4 +267,20 @@ fn a_reader_in_a_group_gets_a_removed_entry_that_is_not_the_newest() {
 #[should_panic(expected = "the reader has missed it")]
 fn a_reader_in_a_group_gets_an_entry_of_a_stream_that_is_renamed() {
     check_reader_gets_first_entry(IN_GROUP, &[ADD, "RENAME {b} {b}x"]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the reader has missed it")]
+fn a_reader_of_two_streams_gets_an_entry_that_a_copy_replaces() {
+    check_reader_gets_first_entry(TWO_STREAMS, &["SADD {b}set m", ADD, "COPY {b}set {b} REPLACE"]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the reader has missed it")]
+fn a_paused_reader_gets_an_entry_of_a_stream_whose_earlier_lifetime_ends() {
+    let mut clients = Clients::new().unwrap();
+    let reader = clients.send("s1b", &[ONE_STREAM], 30).unwrap();
+    clients.cluster.world.pause(node("s1b").unwrap(), 100 * DELAY_US);
+    clients.time_ms(&["PEXPIRE {b} 30", ADD], 200).unwrap();
+    assert!(!clients.sessions.replies(reader).is_empty(), "the reader has missed it");
 }
