@@ -1,6 +1,6 @@
 # A script got the error of a `KEYS` call that it never makes
 
-Status: open for a script that writes without a token in a large database, and otherwise fixed. Found by a model testing clients. In 0.2.0 a script cannot call `KEYS`.
+Status: fixed. Found by a model testing clients. In 0.2.0 a script cannot call `KEYS`.
 
 ## How it showed
 
@@ -17,10 +17,15 @@ It then searches only for a run's first missing pattern, after the shards have c
 
 Doing that from the start would take hundreds of walks for a script with hundreds of patterns, and was not built.
 
+That left a walk over all keys as the first try. Beside 1.5 million keys it outlasted the 2 s of a write without a token, and a model testing it had such a script refused 8 times of 8. So now:
+
+- After each page, the walk skips to the next slot that a pattern can match. It never takes more pages than the whole walk, and a small database still takes one.
+- If the first pattern has a tag and a page covers under an eighth of the slots, the patterns without a tag are left to a later search.
+
 ## Cost
 
-A script with patterns of several tags still tries a walk over all keys first. One with several patterns that really fails searches twice.
-Beside 1.5 million keys that walk outlasts the 2 s of a write without a token, so such a script was refused 8 times of 8. Walking only the patterns' slots under one watch should cure that, and was not built.
+A script with several patterns that really fails searches twice. So does one in a large database that calls `KEYS` first with a tag and then without.
+A page can still run on into the shards between two tags, and a guessed pattern is still watched at its shards. If one of those is down, the script begins again as above.
 
 ## Attempts that failed
 
@@ -29,4 +34,4 @@ The first fix searched up to 16 slots one after another. A model testing it had 
 
 ## Test
 
-`a_call_that_only_a_guessed_list_has_led_to_does_not_fail_a_script` in `crates/commands/tests/session/listings.rs`.
+`a_call_that_only_a_guessed_list_has_led_to_does_not_fail_a_script` and `a_search_skips_the_keys_that_no_tag_can_match`, in `crates/commands/tests/session/listings.rs`.

@@ -17,6 +17,9 @@ const KEYS_PER_PAGE: u32 = 4 << 10;
 /// One walk serves no more patterns.
 const PATTERNS_PER_WALK: usize = 256;
 
+/// If a page covers less than this, a walk over all keys costs more than another search.
+const SHORT_PAGE: u64 = cursor_at(SLOTS / 8);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Listings {
     /// For each pattern, the output of its watch and the names that have been found.
@@ -38,6 +41,21 @@ struct Search {
 
 fn only_slot(pattern: &Blob) -> Option<u16> {
     Filter { pattern: Some(pattern.clone()), kind: None }.only_slot()
+}
+
+/// The walk over what `patterns` can match from `cursor` on, if anything.
+///
+/// It skips slots only between pages. One page serves all tags of a small database, where a request for each would take longer.
+fn walk_from(cursor: u64, patterns: &[Blob]) -> Option<Walk> {
+    let slots = patterns.iter().map(|pattern| only_slot(pattern).map_or((0, SLOTS), |slot| (slot, slot + 1)));
+    let left =
+        slots.map(|(first, end)| (cursor_at(first).max(cursor), cursor_at(end))).filter(|(at, end)| at < end);
+    let (cursor, end) = left.reduce(|all, one| (all.0.min(one.0), all.1.max(one.1)))?;
+    Some(Walk { cursor, end, ..Walk::all(Some(KEYS_PER_PAGE)) })
+}
+
+fn size_of_name(name: &[u8]) -> usize {
+    size_of::<Blob>() + name.len()
 }
 
 fn step(position: u32, pattern: &Blob, listing: Listing) -> Step {
@@ -88,10 +106,15 @@ impl Listings {
     /// Takes the answer to any attempt, and returns whether that was a part of a search.
     pub fn on_answer(&mut self, answer: &Answer) -> bool {
         match (answer, self.search.take()) {
-            (Answer::Committed(outputs), Some(Search { patterns, walk })) => {
+            (Answer::Committed(outputs), Some(Search { mut patterns, walk })) => {
                 let walk = match (outputs.first(), walk) {
-                    (Some(&(_, Output::Integer(since))), _) => Some(self.on_watched(&patterns, since as u64)),
-                    (Some((_, Output::Walked(page))), Some(walk)) => self.on_page(&patterns, page, walk),
+                    (Some(&(_, Output::Integer(since))), _) => self.on_watched(&patterns, since as u64),
+                    (Some((_, Output::Walked(page))), Some(walk)) => {
+                        if page.next < walk.end && page.next < walk.cursor + SHORT_PAGE {
+                            self.put_off_guesses(&mut patterns);
+                        }
+                        self.on_page(&patterns, page)
+                    }
                     _ => unreachable!("a search has only watches and pages"),
                 };
                 self.search = (walk.is_some() || self.is_too_large()).then_some(Search { patterns, walk });
@@ -109,29 +132,36 @@ impl Listings {
         false
     }
 
-    fn on_watched(&mut self, patterns: &[Blob], since: u64) -> Walk {
+    fn on_watched(&mut self, patterns: &[Blob], since: u64) -> Option<Walk> {
         self.found.extend(patterns.iter().map(|pattern| (pattern.clone(), (since, BTreeSet::new()))));
-        let slot =
-            only_slot(&patterns[0]).filter(|&slot| patterns.iter().all(|it| only_slot(it) == Some(slot)));
-        let (first, end) = slot.map_or((0, SLOTS), |slot| (slot, slot + 1));
-        Walk { cursor: cursor_at(first), end: cursor_at(end), ..Walk::all(Some(KEYS_PER_PAGE)) }
+        walk_from(0, patterns)
+    }
+
+    /// If the first pattern has a tag, leaves those without one to a later search, which the request may never need.
+    fn put_off_guesses(&mut self, patterns: &mut Vec<Blob>) {
+        if only_slot(&patterns[0]).is_some() {
+            for pattern in patterns.extract_if(.., |pattern| only_slot(pattern).is_none()) {
+                let (_, names) = self.found.remove(&pattern).unwrap_or_default();
+                self.size_bytes -= names.iter().map(|name| size_of_name(name)).sum::<usize>();
+            }
+        }
     }
 
     /// Returns the rest of the walk.
-    fn on_page(&mut self, patterns: &[Blob], page: &WalkResult, walk: Walk) -> Option<Walk> {
+    fn on_page(&mut self, patterns: &[Blob], page: &WalkResult) -> Option<Walk> {
         let sorted = BTreeSet::from_iter(page.keys.iter().map(|(name, _)| &name[..]));
         for pattern in patterns {
             let (glob, prefix) = (Glob::new(pattern), Glob::prefix(pattern));
             let candidates = sorted.range(prefix..).take_while(|name| name.starts_with(prefix));
             for name in candidates.filter(|name| glob.matches(name)) {
-                self.size_bytes += size_of::<Blob>() + name.len();
+                self.size_bytes += size_of_name(name);
                 if self.is_too_large() {
                     return None;
                 }
                 self.found.entry(pattern.clone()).or_default().1.insert(Blob::new(name));
             }
         }
-        (page.next < walk.end).then_some(Walk { cursor: page.next, ..walk })
+        walk_from(page.next, patterns)
     }
 
     /// Whether a search has been given up, since no transaction could hold its names. No run may follow.
@@ -173,7 +203,7 @@ impl Patterns {
             Some(Listing::Check { names, .. }) => candidates.extend(names.iter().cloned()),
             Some(Listing::CheckBoth { .. }) if recorder.has_flushed() => {}
             Some(Listing::CheckBoth { names: found, .. }) => {
-                work_bytes += found.iter().map(|name| size_of::<Blob>() + name.len()).sum::<usize>();
+                work_bytes += found.iter().map(|name| size_of_name(name)).sum::<usize>();
                 names.extend(found.iter().filter(|&name| !candidates.contains(name)).cloned());
             }
             _ if self.lacking.len() == PATTERNS_PER_WALK || self.lacking.contains(&pattern) => {}

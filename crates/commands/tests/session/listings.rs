@@ -172,3 +172,47 @@ fn patterns_of_several_tags_share_one_search() {
     };
     assert_eq!([2, 16, 17].map(requests), [requests(1); 3]);
 }
+
+/// Each page is a request, and a write without a token has only 2 s for all of them.
+#[test]
+fn a_search_skips_the_keys_that_no_tag_can_match() {
+    let memory = &mut Memory { slots_per_page: Some(40), ..Memory::default() };
+    ask(memory, &["MSET", "{a}1", "", "{b}1", "", "{c}1", "", "old:1", ""]);
+    let fallback = |first| format!("keys('{first}') if #all == 0 then keys('old:*') keys('{{b}}*') end");
+    for (calls, names, walks_all) in [
+        ("keys('{a}*') keys('{b}*') keys('{c}*')".into(), "+{a}1 {b}1 {c}1", false),
+        (fallback("{a}1*"), "+{a}1", false),
+        (fallback("{a}2*"), "+old:1 {b}1", true),
+        ("keys('old:*') keys('{a}*')".into(), "+old:1 {a}1", true),
+    ] {
+        let script = format!(
+            "local all = {{}} \
+             local function keys(it) for _, name in ipairs(redis.call('KEYS', it)) do all[#all + 1] = name end end \
+             {calls} redis.call('SET', 'done', 1) return {{ok = table.concat(all, ' ')}}"
+        );
+        memory.transactions = 0;
+        assert_eq!(eval(memory, &script), names);
+        assert_eq!(memory.transactions > 10, walks_all, "{calls}: {}", memory.transactions);
+    }
+}
+
+#[test]
+fn lists_are_whole_wherever_the_pages_end() {
+    let tags = "local found = 0 for n = 1, 300 do found = found + #redis.call('KEYS', '{' .. n .. '}*') end";
+    for slots_per_page in [Some(1), Some(7), Some(500), Some(2_048), Some(9_000), None] {
+        let memory = &mut Memory { slots_per_page, ..Memory::default() };
+        (1..=300).for_each(|tag| _ = ask(memory, &["SET", &format!("{{{tag}}}x"), ""]));
+        assert_eq!(eval(memory, &format!("{tags} return found")), ":300");
+        assert_eq!(eval(memory, &format!("{tags} return found + #redis.call('KEYS', '*x')")), ":600");
+    }
+}
+
+#[test]
+fn tagged_and_other_patterns_share_one_search_in_a_small_database() {
+    let requests = |first| {
+        let memory = &mut Memory { slots_per_page: Some(4_000), ..Memory::default() };
+        eval(memory, &format!("redis.call('KEYS', '{first}') redis.call('KEYS', 'old:*')"));
+        memory.transactions
+    };
+    assert_eq!(requests("{a}*"), requests("new:*"));
+}

@@ -28,6 +28,8 @@ pub struct Memory {
     pub level: Option<skein_data::Level>,
     pub doubts_level: bool,
     pub left_first_level_ms: Option<u64>,
+    /// A page of a walk covers no more, as in a large database.
+    pub slots_per_page: Option<u16>,
     pub transactions: u64,
     pub steps: usize,
     pub scripts: ScriptCache,
@@ -59,7 +61,9 @@ impl Memory {
             return Err("a shard is unreachable");
         }
         if let Some(walk) = parts[0].1.walk() {
-            let walked = self.records.walk(walk, walk.end, self.window.now_ms);
+            let end =
+                self.slots_per_page.map_or(walk.end, |slots| skein_data::cursor_at(walk.slot() + slots));
+            let walked = self.records.walk(walk, end.min(walk.end), self.window.now_ms);
             return Ok(Answer::Committed(vec![(0, Output::Walked(Box::new(walked)))]));
         }
         for ((_, part), &output_quota_bytes) in parts.iter_mut().zip(quotas) {
