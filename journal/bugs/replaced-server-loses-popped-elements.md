@@ -1,6 +1,6 @@
 # The planned replacement of a live server lost popped elements
 
-Status: open with `--force`, for a server whose disk hangs and so never drains, for a server that comes back while the healer replaces it, and if the successor takes over in the first seconds after the old server has restarted. Otherwise fixed. Found by a model testing queues during operations. 0.2.0 has it too.
+Status: open with `--force`, for a server that comes back while the healer replaces it, and if the successor takes over in the first seconds after the old server has restarted. Otherwise fixed. Found by a model testing queues during operations. 0.2.0 has it too.
 
 ## How it showed
 
@@ -19,6 +19,9 @@ That shared way had a gap too: a connection whose handshake ended after the last
 Only a learner could tell the old server to do so, which left `replace --now`, and a promoted successor that came back after the old server had restarted. But the shard's log has a claim for each successor before that starts.
 So from level 3 a server drains for as long as an operator has claimed its place. That outlasts a restart, and ends if the claim is withdrawn. `replace --now` waits up to 10 s for a live server to finish.
 
+A model testing that froze the old server's disk, and lost 1 to 8 elements. A server that has stalled or recovers goes on serving clients, but takes no blocks, so its log never had the claim. And the command waited only for an active server.
+Now it waits for any that answers, and tells one whose log is behind what the shard has committed (`POST /claim/tell`). The server goes by the later of that and its log, and `--cancel` tells it too.
+
 `--force` makes no claim, and a healer's does not count. And a server that restarts takes clients until it has applied the claim, unless its checkpoint has it.
 
 The other ends are not planned. A node that is shut out by its peers can get no answers, and one that finds its data wrong must give none. They end at once, like a crash.
@@ -27,11 +30,14 @@ The other ends are not planned. A node that is shut out by its peers can get no 
 
 `a_replaced_server_answers_every_write_of_clients_that_keep_coming_back` and `a_server_takes_no_clients_while_its_promoted_successor_may_come_back` in the cluster tests, and
 `a_connection_whose_handshake_ends_while_the_last_answers_are_awaited_starts_no_write` in `skein-server`. For the claim, `so_does_one_that_is_replaced_at_once`, and the mutant `ClaimedServerKeepsItsClients`.
+For a hung disk, `a_server_whose_disk_hangs_answers_every_write_before_it_is_replaced`, and the mutants `OnlyTheLogTellsOfAClaim` and `ToldClaimOutlastsItsWithdrawal`.
 `DrainingServerNeverLeads` is the mutant of its leading if no other can. The script in `testing/known-bugs` shows the loss with `--now --force`.
 
 ## Cost
 
 The old server refuses connections for its last 2 s, and from a claim on, however long its successor takes to be installed. The successor still takes over after a fixed time, so a write that takes over 1.4 s then, as when its shard is down, stays unanswered. A stop allows 2 s.
+
+What a server was told is not saved, since its disk may hang. So one that restarts forgets it, and one whose log is behind hears nothing if the command cannot reach it, or is killed just after the claim.
 
 ## Attempts that failed
 
@@ -41,4 +47,4 @@ At first a healer's claim counted too. An existing test showed a returned server
 
 A model testing the claim killed a local `replace --now` during its wait, before the folder had the successor. The old server stayed closed, and `--cancel` found nothing. It now withdraws such a claim, as `the_claim_of_a_command_that_was_killed_can_be_cancelled` tests. In a deployment that gap lasts milliseconds, and only repeating the command ends it.
 
-Closing clients when the old server learns that it has been replaced was not built: its peers learn that at the same time, and shut it out. A request from the command would not have outlasted a restart.
+Closing clients when the old server learns that it has been replaced was not built: its peers learn that at the same time, and shut it out. A request from the command alone would not have outlasted a restart.

@@ -290,6 +290,7 @@ impl EventLoop {
                 drop(reply.send(self.replica.inspect(patience_us, MAX_STUCK)))
             }
             Mail::Promote => self.replica.promote(),
+            Mail::Claims(succession) => self.replica.hear_of_claims(&succession),
             Mail::Move(order, reply) => match self.replica.move_slots(order) {
                 Ok(()) => self.moved = Some(reply),
                 Err(error) => _ = reply.send(Err(error)),

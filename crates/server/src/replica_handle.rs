@@ -68,6 +68,8 @@ pub(crate) enum Mail {
     ConfirmNotRestored(oneshot::Sender<bool>),
     /// An operator has this learner take its predecessor's place.
     Promote,
+    /// An operator's command has seen its shard commit these claims.
+    Claims(skein_data::Succession),
     /// Asks for the followers' lag, and for the transactions that have waited longer than this.
     Inspect {
         patience_us: u64,

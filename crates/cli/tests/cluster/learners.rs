@@ -105,18 +105,21 @@ fn under_load_leaders_are_killed_in_the_midst_of_handovers() {
 
 #[test]
 fn a_replaced_server_answers_every_write_of_clients_that_keep_coming_back() {
-    check_that_every_write_is_answered("replace s0b", |cluster| _ = cluster.add_learner("s0b"));
+    let mut cluster = Cluster::start_like(two_ms_apart(), 2);
+    cluster.add_learner("s0b");
+    check_that_every_write_is_answered(&mut cluster, "replace s0b");
 }
 
 #[test]
 fn so_does_one_that_is_replaced_at_once() {
-    check_that_every_write_is_answered("replace s0b --now", |_| {});
+    check_that_every_write_is_answered(&mut Cluster::start_like(two_ms_apart(), 2), "replace s0b --now");
 }
 
-fn check_that_every_write_is_answered(command: &str, prepare: fn(&mut Cluster)) {
-    let mut cluster =
-        Cluster::start_like(Spec { delay: Some(Duration::from_millis(2)), ..Spec::default() }, 2);
-    prepare(&mut cluster);
+pub fn two_ms_apart() -> Spec {
+    Spec { delay: Some(Duration::from_millis(2)), ..Spec::default() }
+}
+
+pub fn check_that_every_write_is_answered(cluster: &mut Cluster, command: &str) {
     let (key, address) = (cluster.key(1, "count"), cluster.node("s0b").client.clone());
     let (answered, is_over) = (AtomicI64::new(0), AtomicBool::new(false));
     let write = || -> std::io::Result<()> {

@@ -12,6 +12,7 @@ use skein_cluster::{ClusterStatus, Fault, LearnerState, LocalCluster, Spec};
 
 use crate::disks::{ARCHIVE_KEYS, archive_value, check_archive};
 use crate::harness::{Cluster, dated, eventually, fails_saying, ok, preloading, skein, succeeds, text};
+use crate::learners::{check_that_every_write_is_answered, two_ms_apart};
 use crate::quarantine::{Damage, archive, archive_on};
 
 /// One shard whose disks can be made to hang.
@@ -243,6 +244,21 @@ fn a_successor_waits_while_a_peers_disk_hangs() {
     drop(hang);
     cluster.wait_until(ClusterStatus::is_healthy);
     assert_eq!(cluster.ask(&leader, &["GETSET seat bob"]), text("ada"));
+}
+
+/// It goes on serving its clients, but takes no more blocks, so its log never has the claim.
+#[test]
+fn a_server_whose_disk_hangs_answers_every_write_before_it_is_replaced() {
+    let mut cluster = Cluster::start_after(two_ms_apart(), 2, |local, scratch| {
+        local.with_program(preloading("hung_disk.c", "HUNG_DISKS", scratch, scratch))
+    });
+    cluster.make_leader("s0a");
+    let _hang = Hang::new(&cluster, "s0b", "");
+    let padding = format!("SET {} {}", cluster.key(0, "pad"), "x".repeat(1 << 19));
+    (0..160).for_each(|_| assert_eq!(cluster.ask("s0a", &[&padding]), ok()));
+    cluster.wait_until_stalled("s0b", "has stalled");
+    check_that_every_write_is_answered(&mut cluster, "replace s0b");
+    assert!(cluster.log("s0b").contains("closes its client ports"));
 }
 
 /// `skein replace` promotes a learner that has caught up, and the old server then never rejoins.

@@ -86,11 +86,22 @@ impl RemoteCluster {
         place: NodeId,
         learner: &NodeConfig,
     ) -> Result<(), Error> {
-        if status.shards[usize::from(place.shard)].claimed().is_none_or(|(_, server)| server.id != learner.id)
-        {
+        let shard = &status.shards[usize::from(place.shard)];
+        if shard.claimed().is_none_or(|(_, server)| server.id != learner.id) {
             return Ok(());
         }
-        self.tell_leader(status, place, &format!("/claim/withdraw/{}", learner.generation), &())
+        self.tell_leader(status, place, &format!("/claim/withdraw/{}", learner.generation), &())?;
+        self.tell_of_claims(status.node(place), &shard.succession().next(None));
+        Ok(())
+    }
+
+    /// Tells `node` of claims that its shard has committed, unless its own log has. It may have stalled, and still serve clients.
+    /// A failure is left to show in its status.
+    pub fn tell_of_claims(&self, node: &NodeReport, committed: &Succession) {
+        let status = node.status.as_ref().filter(|it| it.levels.active >= Level::THIRD);
+        if status.is_some_and(|it| it.succession.version < committed.version) {
+            self.post_json(&node.http, &format!("/claim/tell/{}", node.id), committed).ok();
+        }
     }
 
     /// Asks the shard's active nodes in turn, until one leads.

@@ -27,6 +27,7 @@ use crate::{
     Block, Event, Generation, GroupHeader, GroupMessage, Index, LearnerState, MAX_REPLICAS, Mark, NodeId,
     PeerState, Position, Recover,
 };
+use skein_data::Succession;
 use skein_format::Epoch;
 
 /// A predecessor forgets a successor that has been silent for this many `quorum_us`.
@@ -41,8 +42,10 @@ pub(crate) struct Handover {
     pub is_draining: bool,
     /// Its learner has been promoted.
     is_succeeded: bool,
-    /// Its shard has an operator's open [claim](skein_data::Succession) for a later server in its place.
-    pub is_claimed: bool,
+    /// Its shard's claims, as far as it has applied the log.
+    logged_claims: Claims,
+    /// The same as an operator's command has last told it, because a server that has stalled or recovers takes no blocks.
+    told_claims: Option<Claims>,
     /// Set while this server is a learner.
     copying: Option<Copying>,
     /// This process was a learner, so its predecessor may answer its recovery.
@@ -53,6 +56,24 @@ pub(crate) struct Handover {
     successor: Option<Successor>,
     /// For each replica, the epoch that its latest one displaced. `None` unless that happened after this replica recovered.
     pub displaced_epochs: [Option<Epoch>; MAX_REPLICAS],
+}
+
+/// What one state of its shard's [claims](Succession) means for a server.
+#[derive(Clone, Copy, Debug, Default)]
+struct Claims {
+    version: u32,
+    /// An operator has claimed its place for a later server.
+    wants_drain: bool,
+}
+
+impl Claims {
+    fn new(succession: &Succession, cx: &Context) -> Self {
+        // A healer's is for a dead server, and is put off or withdrawn if the shard needs that back.
+        let claim = succession.claim.as_ref().filter(|it| !it.is_of_healer);
+        let wants_drain =
+            claim.is_some_and(|it| it.replica == cx.me.replica && it.generation > cx.settings.generation);
+        Self { version: succession.version, wants_drain }
+    }
 }
 
 /// A learner's progress.
@@ -92,6 +113,17 @@ impl Handover {
     /// Whether a successor has been heard from lately.
     pub fn has_successor(&self) -> bool {
         self.successor.is_some()
+    }
+
+    /// Whether the latest claim that it knows of is an operator's, for its place.
+    fn is_claimed(&self) -> bool {
+        let news = self.told_claims.filter(|told| told.version > self.logged_claims.version);
+        news.unwrap_or(self.logged_claims).wants_drain
+    }
+
+    /// A new history may have lost the claims that it was told of, and counts its own anew.
+    pub fn forget_told_claims(&mut self) {
+        self.told_claims = None;
     }
 
     /// Whether it drains for a successor that may never come.
@@ -134,6 +166,19 @@ impl Group {
         cx.is_learner || self.is_retired(cx) || self.deposits.is_frozen()
     }
 
+    /// Takes in the claims of its own log.
+    pub fn apply_claims(&mut self, succession: &Succession, cx: &Context) {
+        self.handover.logged_claims = Claims::new(succession, cx);
+    }
+
+    /// Takes in claims that another replica has applied.
+    pub fn hear_of_claims(&mut self, succession: &Succession, cx: &Context) {
+        let told = &mut self.handover.told_claims;
+        if told.is_none_or(|told| told.version <= succession.version) {
+            *told = Some(Claims::new(succession, cx));
+        }
+    }
+
     /// `None` unless it is a learner.
     pub fn learner_state(&self, cx: &Context) -> Option<LearnerState> {
         let Copying { heard_us, caught_up_us, promoted_us, .. } = *self.handover.copying.as_ref()?;
@@ -161,7 +206,7 @@ impl Group {
         self.handover.is_succeeded |=
             self.is_retired(cx) || self.handover.successor.is_some_and(|it| it.wants_drain);
         // So does one that was never a learner. Only the claim tells of that, and it outlasts a restart too.
-        self.handover.is_draining = self.handover.is_succeeded || (self.handover.is_claimed && has_level);
+        self.handover.is_draining = self.handover.is_succeeded || (self.handover.is_claimed() && has_level);
 
         // A peer that has answered may have fallen silent, and the shard must not wait for the recovery's long timeout.
         if self.handover.retry_us.take_if(|retry_us| cx.now_us >= *retry_us).is_some()

@@ -74,6 +74,9 @@ impl Group {
     }
 
     pub(super) fn set_origin(&mut self, origin: Origin, cx: &mut Context) {
+        if self.hard.origin.is_some_and(|former| former != origin) {
+            self.handover.forget_told_claims();
+        }
         (self.hard.origin, cx.header.origin) = (Some(origin), Some(origin));
     }
 

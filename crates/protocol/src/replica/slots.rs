@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use skein_data::{Exported, MapChanges, RosterChange, ShardState, SlotMap, SlotRange, Walk};
+use skein_data::{Exported, MapChanges, RosterChange, ShardState, SlotMap, SlotRange, Succession, Walk};
 use skein_format::Entry;
 
 use super::Replica;
@@ -18,6 +18,11 @@ impl Replica {
     /// What its shard's committed log says about slots.
     pub fn shard_state(&self) -> &Arc<ShardState> {
         &self.apply_queue.txn_table().shard_state
+    }
+
+    /// Tells it of claims that its shard has committed, so that it drains for a successor even if it cannot follow the log.
+    pub fn hear_of_claims(&mut self, succession: &Succession) {
+        self.group.hear_of_claims(succession, &self.cx);
     }
 
     /// Sets the [required moves](crate::Settings::required_moves). This must precede the operator's command.
@@ -72,11 +77,7 @@ impl Replica {
         if !Arc::ptr_eq(&self.shard_state, self.shard_state()) {
             self.shard_state = self.shard_state().clone();
             self.cx.learn_map(&self.shard_state.roster, &self.shard_state.moved);
-            let (claim, cx) = (self.shard_state.succession.claim.as_ref(), &self.cx);
-            // A healer's is for a dead server, and is put off or withdrawn if the shard needs that back.
-            let claim = claim.filter(|it| !it.is_of_healer);
-            self.group.handover.is_claimed =
-                claim.is_some_and(|it| it.replica == cx.me.replica && it.generation > cx.settings.generation);
+            self.group.apply_claims(&self.shard_state.succession, &self.cx);
         }
     }
 

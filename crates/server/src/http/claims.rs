@@ -11,10 +11,12 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use skein_config::{ClaimRequest, Config, NodeConfig};
+use skein_data::Succession;
 use skein_protocol::{Generation, NodeId};
 
 use crate::monitoring::{Observer, stuck, succession};
 use crate::net::connector::Purpose;
+use crate::replica_handle::Mail;
 
 /// A follower that has owed an ack for longer is not counted on.
 const ACKING_US: u64 = 500_000;
@@ -69,6 +71,20 @@ pub(super) async fn withdraw(
     (is_other || succession::commit(&node, current.next(None)).await)
         .then_some(())
         .ok_or(later("the change has not committed"))
+}
+
+/// Tells a server whose log is behind what its shard has committed. The request names it, since another may have its address by now.
+pub(super) async fn tell(
+    State(node): State<Arc<Observer>>,
+    Path(id): Path<String>,
+    Json(succession): Json<Succession>,
+) -> Result<(), Failure> {
+    let own = &node.membership.own().id;
+    if id != *own {
+        return Err((StatusCode::CONFLICT, format!("this is {own}, not {id}")));
+    }
+    node.event_loop.post(Mail::Claims(succession));
+    Ok(())
 }
 
 fn check_members(config: &Config, place: NodeId, request: &ClaimRequest) -> Result<(), String> {

@@ -63,6 +63,7 @@ pub(crate) async fn serve(
         .route("/slots/bytes", post(moves::sizes))
         .route("/resize", post(moves::resize))
         .route("/claim", post(claims::open))
+        .route("/claim/tell/{id}", post(claims::tell))
         .route("/claim/withdraw/{generation}", post(claims::withdraw))
         .route("/revoke/{shard}/{replica}/{generation}", post(revocations::serve))
         .route("/promote/{id}", post(promote))

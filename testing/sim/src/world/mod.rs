@@ -184,6 +184,7 @@ enum Input {
     Walk(ScanChunk),
     Move(MoveOrder),
     Resize(skein_data::RosterChange),
+    Claims(skein_data::Succession),
     Tick(skein_protocol::Tick),
     Mark,
     Export(u64, Export),

@@ -23,6 +23,11 @@ impl World {
         self.input(0, node, Input::Restore(Box::new(step)));
     }
 
+    /// Has an operator's command tell the node of claims that its shard has committed.
+    pub fn tell_of_claims(&mut self, node: NodeId, succession: skein_data::Succession) {
+        self.input(0, node, Input::Claims(succession));
+    }
+
     /// The claim to replace a server, as far as the node has applied it.
     pub fn succession(&self, node: NodeId) -> Option<skein_data::Succession> {
         Some(self.machine(node).process.as_ref()?.replica.borrow().shard_state().succession.clone())

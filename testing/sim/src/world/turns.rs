@@ -327,6 +327,7 @@ impl World {
                 replica.make_mark(shards);
             }
             Input::Restore(step) => _ = replica.run_for_tool(*step),
+            Input::Claims(succession) => replica.hear_of_claims(&succession),
             Input::Resize(change) => _ = replica.change_roster(&change),
             Input::Move(order) => _ = replica.move_slots(order),
             Input::Export(number, export) => {

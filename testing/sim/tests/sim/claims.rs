@@ -63,6 +63,35 @@ fn a_server_drains_for_as_long_as_its_place_is_claimed() -> TestResult {
     ensure(!is_draining(&cluster, "s0a")?, "it draining for nobody")
 }
 
+#[test]
+fn a_server_that_misses_the_log_drains_by_the_latest_claims_that_it_knows() -> TestResult {
+    let withdrawn = Succession { version: 2, claim: None };
+    for is_told_of_the_end in [true, false] {
+        let (mut cluster, old) = (TestCluster::new(settings(1))?, node("s0a")?);
+        for peer in ["s0b", "s0c"] {
+            cluster.world.cut(node(peer)?, old, 10_000 * DELAY_US);
+            cluster.world.cut(old, node(peer)?, 10_000 * DELAY_US);
+        }
+        cluster.run(3_000 * DELAY_US)?;
+        send(&mut cluster, "s0b", &operators_claim(), 500)?;
+        ensure(!is_draining(&cluster, "s0a")?, "that it has the log")?;
+        cluster.world.tell_of_claims(old, operators_claim());
+        cluster.run(500 * DELAY_US)?;
+        ensure(is_draining(&cluster, "s0a")?, "it in service")?;
+        send(&mut cluster, "s0b", &withdrawn, 500)?;
+        if is_told_of_the_end {
+            cluster.world.tell_of_claims(old, withdrawn.clone());
+        } else {
+            cluster.run(10_000 * DELAY_US)?;
+        }
+        // This one was delayed.
+        cluster.world.tell_of_claims(old, operators_claim());
+        cluster.run(500 * DELAY_US)?;
+        ensure(!is_draining(&cluster, "s0a")?, ("it draining for nobody", is_told_of_the_end))?;
+    }
+    Ok(())
+}
+
 /// Only the old server has the write, once the leader has died.
 #[test]
 fn a_draining_server_leads_if_no_other_can_and_its_successor_is_silent() -> TestResult {

@@ -106,16 +106,18 @@ pub fn settled_status(cluster: &RemoteCluster, place: NodeId) -> anyhow::Result<
 
 /// Lets the old server, which its shard has just agreed to replace, answer its last requests. One that cannot is not waited for long.
 pub fn wait_for_last_answers(cluster: &RemoteCluster, checked: &ClusterStatus, place: NodeId) {
-    let is_closing = |status: &ClusterStatus| {
-        let old = status.nodes().find(|old| old.id == checked.node(place).id && old.is_active());
-        let old = old.and_then(|old| old.status.as_ref());
-        old.is_some_and(|old| old.levels.active >= Level::THIRD && !old.has_closed_clients)
+    // One that has stalled or recovers is not active, but serves clients all the same.
+    let has_clients = |old: &NodeReport| {
+        let status = old.status.as_ref().filter(|_| old.id == checked.node(place).id);
+        status.is_some_and(|it| it.levels.active >= Level::THIRD && !it.has_closed_clients)
     };
     let began = Instant::now();
-    while is_closing(checked)
+    while has_clients(checked.node(place))
         && began.elapsed() < CLOSING_TIMEOUT
-        && cluster.status(super::TIMEOUT).is_ok_and(|status| is_closing(&status))
+        && let Ok(status) = status_of(cluster, place, super::TIMEOUT)
+        && has_clients(status.node(place))
     {
+        cluster.tell_of_claims(status.node(place), &status.shards[usize::from(place.shard)].succession());
         sleep(POLL);
     }
 }
