@@ -31,7 +31,7 @@ Appliers fall behind under such a load too, and a new leader serves only once it
 At a load of about 450 on 32 cores, starved processes changed leaders, the logs showed stalled stores, and connections closed in 3 runs of 10.
 
 Hanging up helps only if another node might answer sooner. No request waits for a follower's store to apply or save, and all wait alike for a leader's. So now only a log or a read that hangs makes a node
-hang up (`Group::holds_up_clients`). A store that lags still raises its alert, and fails `/health`.
+hang up (`Group::holds_up_clients`). A store that lags still raises its alert, and fails `/health`. [One that hangs alone](hung-store-keeps-its-clients.md) counts again.
 
 **What is left.** A write that has already gone to the new leader cannot be refused, and gets its answer when a leader's store has caught up. A node that has had no leader for a second
 still [hangs up](../readiness.md), since it may be cut off, and a starved machine can cause that. The runs at a load of 450 were not repeated.

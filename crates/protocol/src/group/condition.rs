@@ -42,6 +42,8 @@ pub(crate) struct StoreProgress {
     applying: Streak,
     /// The log has needed a checkpoint to go on.
     blocked: Streak,
+    /// Either has been so, and the store has finished neither a block nor a checkpoint.
+    pub(super) motionless: Streak,
     /// One and the same read has been under way.
     pub reading_since_us: Option<u64>,
     /// This leader's first block has been committed, and not applied.
@@ -103,17 +105,19 @@ impl Group {
         let delays_start = self.start().is_some_and(|start| applied < start && start <= self.commit);
         let store = &mut self.store;
         if std::mem::replace(&mut store.applied, applied) != applied {
-            store.applying = Streak::default();
+            (store.applying, store.motionless) = Default::default();
         }
         store.lags = self.log.bytes_between(applied, self.commit) > cx.settings.limits.backlog_bytes / 32;
         store.applying.update(is_applying, cx);
         store.blocked.update(is_blocked, cx);
+        store.motionless.update(is_applying || is_blocked, cx);
         store.taking_over.update(delays_start, cx);
     }
 
     /// A checkpoint is progress, unless the log is still too far ahead.
     pub fn on_store_saved(&mut self, index: Index, cx: &Context) {
         self.retention.on_checkpointed(index);
+        self.store.motionless = Streak::default();
         if !self.is_congested(cx) {
             self.store.blocked = Streak::default();
         }

@@ -23,6 +23,8 @@ pub(super) struct Follower {
     pub is_leader_muted: bool,
     /// The leader says that its own save is overdue.
     pub leaders_log_hangs: bool,
+    /// The leader has logged more than its first block, so its store has applied all that it inherited.
+    pub has_leader_served: bool,
     /// If an ack is due, the listeners that get it besides the leader.
     ack_due: Option<Vec<NodeId>>,
     /// Missing blocks are not fetched again before this time.
@@ -54,6 +56,7 @@ impl Follower {
             is_heard: false,
             is_leader_muted: false,
             leaders_log_hangs: false,
+            has_leader_served: false,
             ack_due: None,
             fetch_us: 0,
             shuns_leader: false,
@@ -213,6 +216,8 @@ impl Group {
         // A replica that takes no blocks may have nothing to answer.
         follower.is_heard = append.is_heard || congested;
         (follower.is_leader_muted, follower.leaders_log_hangs) = (append.is_muted, append.log_hangs);
+        follower.has_leader_served |=
+            append.after.ballot == append.ballot && append.after.index < append.tail;
 
         if follower.matched < append.tail && !congested && follower.is_fetch_due(cx) {
             let shared = self.log.position(follower.matched.max(self.commit));

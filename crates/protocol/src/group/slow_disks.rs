@@ -171,10 +171,17 @@ impl Group {
     /// See [`Status::holds_up_clients`](crate::Status::holds_up_clients).
     pub fn holds_up_clients(&self, cx: &Context) -> bool {
         // A request may wait in this node's reads. But none waits for a follower's store to apply or save, and all wait alike for
-        // a leader's, whichever node they come from.
+        // a leader's, whichever node they come from. So a store that only lags does not count.
         let reading_us = self.store.reading_since_us.map_or(0, |since_us| cx.now_us - since_us);
+        let has_stalled = self.saving.wait_us(cx).max(reading_us) > STALL.us(cx);
         // While the whole shard waits for its disks, no other node would answer sooner.
-        self.saving.wait_us(cx).max(reading_us) > STALL.us(cx) && !self.awaits_slow_disks()
+        (has_stalled || self.store_hangs_alone(cx)) && !self.awaits_slow_disks()
+    }
+
+    /// Whether its store has done nothing for longer than one that lags would, under a leader whose store has worked.
+    fn store_hangs_alone(&self, cx: &Context) -> bool {
+        let Phase::Follower(follower) = &self.phase else { return false };
+        self.store.motionless.us(cx) > HUNG.us(cx) && follower.has_leader_served
     }
 
     /// Whether the leader that it is or follows is muted.

@@ -138,6 +138,43 @@ fn an_election_while_all_stores_lag_closes_no_connection() -> TestResult {
     Ok(())
 }
 
+fn hangs_up(cluster: &TestCluster, name: &str) -> TestResult<bool> {
+    Ok(cluster.world.status(node(name)?).ok_or("it is down")?.holds_up_clients)
+}
+
+#[test]
+fn a_node_hangs_up_once_its_store_alone_has_hung_for_long() -> TestResult {
+    // The first leads, and gives way.
+    for name in ["s0a", "s0b"] {
+        let mut cluster = TestCluster::new(settings(1))?;
+        cluster.world.stall(node(name)?, Device::Applier, 13_000 * DELAY_US);
+        for _ in 0..9 {
+            cluster.call("s0c", "set a0 old")?;
+            cluster.run(1_000 * DELAY_US)?;
+            ensure(!hangs_up(&cluster, name)?, ("that a lag makes it hang up", name))?;
+        }
+        cluster.run(2_000 * DELAY_US)?;
+        ensure(hangs_up(&cluster, name)? && !hangs_up(&cluster, "s0c")?, ("the wrong ones", name))?;
+        cluster.run(3_000 * DELAY_US)?;
+        ensure(!hangs_up(&cluster, name)?, ("that it still hangs up", name))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_node_hangs_up_while_a_new_leaders_store_hangs_too() -> TestResult {
+    let mut cluster = TestCluster::new(settings(1))?;
+    cluster.world.nodes().for_each(|node| cluster.world.stall(node, Device::Applier, 30_000 * DELAY_US));
+    cluster.call("s0a", "set a0 old")?;
+    cluster.world.crash(node("s0a")?, 0);
+    for _ in 0..20 {
+        cluster.run(1_000 * DELAY_US)?;
+        cluster.ask("s0c", "set b0 a")?;
+        ensure(!hangs_up(&cluster, "s0b")? && !hangs_up(&cluster, "s0c")?, "that it hangs up")?;
+    }
+    Ok(())
+}
+
 /// An open bug: `journal/bugs/slow-prefetch-passes-for-a-lost-part.md`. Under some seeds the leader's disk caches nothing.
 #[test]
 #[should_panic(expected = "a part is abandoned while its keys are read")]
