@@ -109,10 +109,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Some(_) if !names_server => finish(&args, place),
         _ => match add(&args, place)? {
-            Start::AsLearner if LocalCluster::is_in(&args.dir) => finish(&args, place),
-            _ => Ok(()),
+            _ if !LocalCluster::is_in(&args.dir) => Ok(()),
+            Start::AsLearner => finish(&args, place),
+            Start::InPlace => finish_in_place(&args, place),
         },
     }
+}
+
+/// Waits for a successor that this command has started. A forced one may need a further command before it can catch up.
+fn finish_in_place(args: &Args, place: NodeId) -> anyhow::Result<()> {
+    if args.force {
+        say!(
+            "Run the command again to wait until it has caught up, and give it the recent changes for feeds and backups."
+        );
+        return Ok(());
+    }
+    let _lock = lock_folder(&args.dir, place)?;
+    take_over(args, place, &Turn::new(&load(args, place)?, place))
 }
 
 /// The folder as it is now. Another command may have removed the shard.
@@ -221,10 +234,7 @@ fn begin_here(args: &Args, place: NodeId, start: Start, approve: Approve) -> any
     if start == Start::InPlace {
         skein_cluster::retire_predecessors(&args.dir, &[place])?;
         let NodeConfig { id, client, .. } = cluster.config().node(place);
-        say!(
-            "{id} has started at {client}, in {}'s place. Run the command again to wait until it has caught up, and give it the recent changes for feeds and backups.",
-            args.node
-        );
+        say!("{id} has started at {client}, in {}'s place.", args.node);
     }
     Ok(())
 }

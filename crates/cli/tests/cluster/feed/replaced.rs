@@ -58,9 +58,20 @@ fn a_cursor_outlasts_replacements_without_learners_that_are_run_twice() {
 }
 
 #[test]
-#[should_panic(expected = "Disconnected")]
+fn a_cursor_outlasts_forced_replacements_that_are_run_twice() {
+    replace_every_server_from_snapshots(&[" --now --force", ""]);
+}
+
+#[test]
 fn a_cursor_outlasts_replacements_without_learners_that_are_run_once() {
     replace_every_server_from_snapshots(&[" --now"]);
+}
+
+/// An open bug: `journal/bugs/first-replace-hands-down-no-changes.md`. As in a deployment, the command does not wait.
+#[test]
+#[should_panic(expected = "Disconnected")]
+fn a_cursor_outlasts_forced_replacements_that_are_run_once() {
+    replace_every_server_from_snapshots(&[" --now --force"]);
 }
 
 /// Runs the command for each server with each of these options.
