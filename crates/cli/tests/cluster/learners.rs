@@ -184,7 +184,11 @@ fn below_level_3_a_server_takes_clients_again_if_its_successor_dies() {
 
 #[test]
 fn the_claim_of_a_command_that_was_killed_can_be_cancelled() {
-    let cluster = Cluster::start(1);
+    [false, true].into_iter().for_each(cancel_an_unlisted_claim);
+}
+
+fn cancel_an_unlisted_claim(has_later_learner: bool) {
+    let mut cluster = Cluster::start(1);
     let remote = RemoteCluster::load(cluster.local.dir()).unwrap();
     let (place, status) =
         (remote.config.find("s0b").unwrap().0, cluster.wait_until(ClusterStatus::is_healthy));
@@ -199,6 +203,9 @@ fn the_claim_of_a_command_that_was_killed_can_be_cancelled() {
             .is_err()
     );
     cluster.wait_until_logged("s0b", &["closes its client ports"]);
+    if has_later_learner {
+        cluster.add_learner("s0b");
+    }
     succeeds(&mut skein(cluster.local.dir(), "replace s0b --cancel"));
     cluster.wait_until_logged("s0b", &["takes clients again"]);
 }

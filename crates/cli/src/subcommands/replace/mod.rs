@@ -96,9 +96,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                     args.dir.display()
                 );
             }
+            let claimed = status.shards.get(place.shard.into()).and_then(|shard| shard.claimed());
+            if LocalCluster::is_in(&args.dir) && claimed.is_some_and(|(_, it)| it.id != learner.id) {
+                return cancel_unlisted(&args, place).map(drop);
+            }
             Ok(cluster.withdraw_claim(&status, place, learner)?)
         }
-        None if args.cancel && LocalCluster::is_in(&args.dir) => cancel_unlisted(&args, place),
+        None if args.cancel && LocalCluster::is_in(&args.dir) => {
+            ensure!(
+                cancel_unlisted(&args, place)?,
+                "{} has no learner, so there is nothing to cancel",
+                args.node
+            );
+            Ok(())
+        }
         None if args.cancel => {
             let claim = status.shards.get(place.shard.into()).and_then(|shard| shard.needless_claim());
             let Some(claim) = claim.filter(|(at, _)| *at == place) else {
@@ -396,8 +407,8 @@ fn hand_down_changes(cluster: &RemoteCluster, place: NodeId) {
 }
 
 /// Withdraws the claim of a command that was killed before it wrote the folder. Only a local cluster has no other copy that could list
-/// the successor.
-fn cancel_unlisted(args: &Args, place: NodeId) -> anyhow::Result<()> {
+/// the successor. Returns whether there was such a claim.
+fn cancel_unlisted(args: &Args, place: NodeId) -> anyhow::Result<bool> {
     let _lock = lock_folder(&args.dir, place)?;
     let cluster = load(args, place)?;
     let status = status_of(&cluster, place, TIMEOUT)?;
@@ -409,11 +420,11 @@ fn cancel_unlisted(args: &Args, place: NodeId) -> anyhow::Result<()> {
     let Some((_, server)) =
         shard.claimed().filter(|(at, it)| is_operators && *at == place && is_unlisted(it))
     else {
-        bail!("{} has no learner, so there is nothing to cancel", args.node)
+        return Ok(false);
     };
     cluster.withdraw_claim(&status, place, &server)?;
     say!("Cancelled. {} had never started.", server.id);
-    Ok(())
+    Ok(true)
 }
 
 fn cancel(args: &Args, learner: &NodeConfig) -> anyhow::Result<()> {
