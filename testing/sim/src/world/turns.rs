@@ -274,10 +274,9 @@ impl World {
         if let Input::Message(from, message) = &input {
             self.trace(node, Topic::of(message), || format!("from {from:?}: {}", trace::message(message)));
         }
-        let operator_command = self.machine(node).operator_command;
+        let (operator_command, now_us) = (self.machine(node).operator_command, self.now_us);
         let saved = self.machine(node).disk.store.as_ref().filter(|_| matches!(input, Input::Export(..)));
         let saved = saved.map(|(_, image)| image.data.clone());
-        let now_us = self.now_us;
         let process = self.process(node);
         let replica = &mut *process.replica.borrow_mut();
         if now_us < process.confirm_until_us && replica.confirm_not_restored() {
