@@ -26,7 +26,7 @@ older rules, one for tokens and one for large runs. An idle shard also makes a c
 I had worked out 1.33 times for the second row, taking a merge to free its inputs as it goes. But it frees them a table at a time, and a small run was one table, which stayed to the end. So runs are now cut into up to 32 tables, of 16 MiB or more at first and of 2 MiB now, and
 a merge for garbage may go at eight times the rate of writes instead of three.
 
-Nothing slows writers down if a disk cannot merge that fast, so the bound is not a guarantee, and with small values it is met by only 50 MB. It was not tried with more than 2 GB. While a replica is down, its peers make no idle checkpoint beyond the first, so as to keep the log for it.
+Nothing slows writers down if a disk cannot merge that fast, so the bound is not a guarantee, and with small values it is met by only 50 MB. It was not tried with more than 2 GB. While a replica is down, its peers make no idle checkpoint beyond the first, so as to keep the log for it, unless they have [sent a snapshot](bugs/idle-peers-snapshot-is-too-old.md).
 
 ## Compression
 

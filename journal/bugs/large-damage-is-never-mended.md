@@ -33,6 +33,6 @@ None. Sending the range in parts was not tried: a patch is held in memory until 
 ## Review
 
 A model review found no fault. The store is given up only for a snapshot that has been read back whole, and the log stays. The first case held on real processes with each of the three replicas as the damaged one.
-An idle peer checkpoints within a minute, so its snapshot does not stay too old.
+The review took it that an idle peer's snapshot does not stay too old, since that peer checkpoints within a minute. [That was wrong](idle-peers-snapshot-is-too-old.md).
 
 `a_running_replica_that_no_snapshot_fits_is_rebuilt_only_once_a_read_waits` in `testing/sim/tests/sim/damage.rs` now takes a running node through snapshots that come too late. It is not rebuilt until a read waits.

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use skein_protocol::{History, NodeId, Origin, Position};
 use skein_storage::{Error, Reader, StagedSnapshot};
@@ -73,7 +74,10 @@ pub(crate) fn send(node: Arc<dyn Host>, reader: Reader, origin: Option<Origin>, 
             reader.export(stream, already_held, BYTES_PER_S)
         };
         match export() {
-            Ok(checkpoint) => tracing::info!(index = checkpoint.position.index, "sent a snapshot"),
+            Ok(checkpoint) => {
+                tracing::info!(index = checkpoint.position.index, "sent a snapshot");
+                node.state().space.snapshot_sent.store(true, Relaxed);
+            }
             Err(error @ Error::Transfer(_)) => tracing::warn!("{error}"),
             // The repair thread reports each damaged table once, however often a peer asks for it.
             Err(Error::Damaged { .. }) => node.state().repair.wake(),

@@ -78,8 +78,12 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
             written_at = Instant::now();
         }
         let interval = if unsaved_bytes > 0 { CHECKPOINT_EVERY } else { IDLE_CHECKPOINT_EVERY };
-        let is_quiet = written_at.elapsed() >= QUIET_FOR && !keeps_log_for_a_peer(node, store);
-        if (full_at.is_some() || is_quiet) && checkpoint_at.elapsed() >= interval {
+        let is_quiet = written_at.elapsed() >= QUIET_FOR;
+        let frees_space = full_at.is_some() || (is_quiet && !keeps_log_for_a_peer(node, store));
+        // A peer cannot replace its store by a snapshot that is older than its own checkpoint. An idle shard still logs the
+        // time, and the peer's idle checkpoints may each come a block after this node's.
+        let is_for_a_peer = is_quiet && node.state().space.snapshot_sent.swap(false, Relaxed);
+        if is_for_a_peer || (frees_space && checkpoint_at.elapsed() >= interval) {
             checkpoint_at = Instant::now();
             node.post(Event::CheckpointWanted);
         }

@@ -66,6 +66,8 @@ pub struct DiskSpace {
     pub(crate) write_failed: AtomicBool,
     /// The last snapshot that was copied found no room to be installed.
     pub(crate) install_failed: AtomicBool,
+    /// A peer has copied the last checkpoint, and may have found it too old.
+    pub(crate) snapshot_sent: AtomicBool,
 }
 
 /// What the scrub and repair threads share with the others.

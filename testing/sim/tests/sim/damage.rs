@@ -454,19 +454,15 @@ fn damage_that_comes_while_the_last_sound_copy_is_away_does_not_make_that_useles
     Ok(())
 }
 
-/// The range is too large for a patch, and the peers have no checkpoint as late as the leader's.
-#[test]
-fn a_running_replica_that_no_snapshot_fits_is_rebuilt_only_once_a_read_waits() -> TestResult {
-    let mut settings = settings(1);
-    settings.limits.checkpoint_bytes = 1 << 30;
-    let mut cluster = TestCluster::with_storage(settings, 0)?;
+/// Leaves the replicas that are named with a table in which the block of `marked-value` is too large for a patch.
+fn write_a_wide_block(cluster: &mut TestCluster, names: &[&str]) -> TestResult {
     let large = Op::Set(vec![0; 1 << 20].into());
     for number in 0..100 {
         let step = Step { position: 0, key: Key::data(format!("large{number}")), op: large.clone() };
         cluster.world.submit(node("s0a")?, Transaction { steps: vec![step], token: None });
         cluster.run(20 * MS)?;
     }
-    checkpoint(&mut cluster, &["s0a"])?;
+    checkpoint(cluster, names)?;
     cluster.run(2_000 * MS)?;
     // The block with the first of these spans most of the large keys.
     let steps = (0..12).map(|position| Step {
@@ -476,7 +472,16 @@ fn a_running_replica_that_no_snapshot_fits_is_rebuilt_only_once_a_read_waits() -
     });
     cluster.world.submit(node("s0a")?, Transaction { steps: steps.collect(), token: None });
     cluster.run(100 * MS)?;
-    checkpoint(&mut cluster, &["s0a"])?;
+    checkpoint(cluster, names)
+}
+
+/// The range is too large for a patch, and the peers have no checkpoint as late as the leader's.
+#[test]
+fn a_running_replica_that_no_snapshot_fits_is_rebuilt_only_once_a_read_waits() -> TestResult {
+    let mut settings = settings(1);
+    settings.limits.checkpoint_bytes = 1 << 30;
+    let mut cluster = TestCluster::with_storage(settings, 0)?;
+    write_a_wide_block(&mut cluster, &["s0a"])?;
     ensure(cluster.world.damage_value(node("s0a")?, b"marked-value"), "no table")?;
 
     let read =
@@ -504,6 +509,45 @@ fn a_running_replica_that_no_snapshot_fits_is_rebuilt_only_once_a_read_waits() -
         }
     }
     Err("the key is never served".into())
+}
+
+/// Damages `s0b` in an idle shard, once `overtake` has put its checkpoint ahead of its peers'. The first copy is then in vain,
+/// and one more may meet an idle checkpoint of its own.
+fn expect_replacement_when_idle(replicas: u8, overtake: fn(&mut TestCluster) -> TestResult) -> TestResult {
+    let mut settings = Settings { replicas, ..settings(1) };
+    settings.limits.checkpoint_bytes = 1 << 30;
+    let mut cluster = TestCluster::with_storage(settings, 0)?;
+    write_a_wide_block(&mut cluster, &["s0b"])?;
+    checkpoint(&mut cluster, &NAMES)?;
+    overtake(&mut cluster)?;
+    ensure(cluster.world.damage_value(node("s0b")?, b"marked-value"), "no table")?;
+    cluster.run(60_000 * MS)?;
+    let count = |text| cluster.lines.iter().filter(|line| line.text.contains(text)).count();
+    let (copies, replacements) = (count("copying a snapshot to replace it"), count("has been replaced"));
+    ensure((2..=3).contains(&copies) && replacements == 1, (copies, replacements))?;
+    ensure(cluster.world.has_sound_tables(node("s0b")?), "damage")
+}
+
+/// The time is logged every 30 s, and idle replicas checkpoint every 60 s: the peers just before such a block, and `s0b`,
+/// which counts from its restart, just after it.
+#[test]
+fn a_store_is_replaced_although_its_idle_checkpoints_each_come_a_block_after_those_of_its_peers() -> TestResult
+{
+    expect_replacement_when_idle(3, |cluster| {
+        cluster.run(3_000 * MS)?;
+        cluster.world.crash(node("s0b")?, 0);
+        cluster.world.start(node("s0b")?);
+        cluster.run(67_000 * MS)
+    })
+}
+
+#[test]
+fn a_store_is_replaced_although_its_idle_peers_keep_their_logs_for_a_dead_replica() -> TestResult {
+    expect_replacement_when_idle(5, |cluster| {
+        cluster.world.crash(node("s0e")?, 0);
+        cluster.run(70_000 * MS)?;
+        checkpoint(cluster, &["s0b"])
+    })
 }
 
 /// `s0c` asks only for what was written since its last checkpoint but one. So its peers need not read their damaged tables to
