@@ -11,7 +11,7 @@ That was in `repair::a_store_with_a_range_too_large_for_a_patch_is_replaced_alth
 
 A replica cannot use a snapshot that is older than its own checkpoint. An idle shard logs the time every 30 s, and each idle replica checkpoints every 60 s, by a timer of its own. If the peer's timer fires just before
 such a block and the follower's just after it, the peer is ahead for only the seconds between the two. Copies come every 12 s, which divides 60, so they miss that window again and again.
-In the simulator, with timers 6 s apart, 17 copies in 200 s were all in vain.
+In the simulator, with timers 6 s apart, 16 copies in three minutes were all in vain.
 
 While a third replica is down, its peers keep their logs for it and stop their idle checkpoints. The peer then never gets ahead.
 
