@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Once};
 
+use rustix::process::{Resource, getrlimit};
 use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Request, Session};
 use skein_data::{
@@ -93,6 +94,7 @@ impl FakeCluster {
         shards: usize,
         hook: impl FnMut(usize, &mut Store, Transaction) -> Response + Send + 'static,
     ) -> io::Result<Self> {
+        grow_descriptor_table();
         let nodes = 0..shards * REPLICAS;
         let listeners = nodes.clone().map(|_| std::net::TcpListener::bind("127.0.0.1:0"));
         let listeners = listeners.collect::<io::Result<Vec<_>>>()?;
@@ -132,6 +134,17 @@ impl FakeCluster {
     pub fn accepted(&self, node: usize) -> usize {
         self.shared.accepted[node].load(Relaxed)
     }
+}
+
+/// Linux doubles this table when it is full, and meanwhile no thread can open or accept a connection. The commands grow it
+/// as they start, but a program of tests has no such place. So all its tests wait here for that, before their clocks run.
+fn grow_descriptor_table() {
+    const DESCRIPTORS: u64 = 16_384;
+    static GROWN: Once = Once::new();
+    GROWN.call_once(|| {
+        let count = getrlimit(Resource::Nofile).current.map_or(DESCRIPTORS, |limit| limit.min(DESCRIPTORS));
+        drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), count as i32 - 1));
+    });
 }
 
 #[derive(Clone)]
