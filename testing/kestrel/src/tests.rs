@@ -1,5 +1,6 @@
 //! Whole runs against a stand-in for a cluster: a correct one, and one with each kind of bug planted.
 
+use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::thread;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use skein_client::fake_cluster::{FakeCluster, REPLICAS, Response, Store};
 use skein_cluster::{Address, Config, NodeConfig, RemoteCluster, Target};
 use skein_config::{ClusterId, ShardConfig};
-use skein_data::{Answer, Condition, Op, Rejection, Step, Transaction};
+use skein_data::{Answer, Condition, Key, Op, Rejection, Step, Transaction};
 
 use crate::*;
 
@@ -56,23 +57,46 @@ fn is_booking(transaction: &Transaction) -> bool {
     transaction.token.is_some() && transaction.steps.iter().any(|step| on(step, ":booking:"))
 }
 
-/// A cluster that is correct but for what `bug` does with one booking, which would have committed.
-fn once(bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
-    once_in(plan(), bug)
+fn token_of_booking(transaction: &Transaction) -> Option<Key> {
+    transaction.token.as_ref().filter(|_| is_booking(transaction)).map(|token| token.key.clone())
 }
 
-fn once_in(plan: Plan, mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
-    let mut struck = false;
+/// A cluster that is correct but for what `bug` does with one booking, which would have committed, and with each resend of it:
+/// a client that has given up its link never reads the first reply.
+fn striking_one(
+    plan: Plan,
+    mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static,
+) -> Report {
+    let mut victim = None;
     run(4, plan, move |store, transaction| {
         let requirements = transaction.steps.iter().filter(|step| !step.op.writes()).cloned().collect();
         let passes =
             matches!(store.run(&Transaction { steps: requirements, token: None }), Answer::Committed(_));
-        if struck || !passes || !is_booking(&transaction) {
-            return correct(store, transaction);
+        let token = token_of_booking(&transaction);
+        if victim.is_none() && passes {
+            victim.clone_from(&token);
         }
-        struck = true;
-        bug(store, transaction)
+        if token.is_some() && token == victim { bug(store, transaction) } else { correct(store, transaction) }
     })
+}
+
+/// The same for a bug that saves the token, so that no resend can heal it.
+fn once(bug: impl FnOnce(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
+    once_in(plan(), bug)
+}
+
+fn once_in(plan: Plan, bug: impl FnOnce(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
+    striking_one(plan, first_time_only(bug))
+}
+
+pub(crate) fn first_time_only(
+    bug: impl FnOnce(&mut Store, Transaction) -> Response,
+) -> impl FnMut(&mut Store, Transaction) -> Response {
+    let mut bug = Some(bug);
+    move |store, transaction| match bug.take() {
+        Some(bug) => bug(store, transaction),
+        None => correct(store, transaction),
+    }
 }
 
 pub(crate) fn without(mut transaction: Transaction, dropped: impl Fn(&Step) -> bool) -> Transaction {
@@ -209,24 +233,36 @@ fn one_booking_that_lacks_any_of_its_writes_is_found() {
 
 #[test]
 fn one_false_decline_is_found_whatever_its_reason() {
-    each([2, 3], |position| assert_finds(&once(move |_, _| declined(position)), Violation::FalseDecline));
+    each([2, 3], |position| {
+        assert_finds(&striking_one(plan(), move |_, _| declined(position)), Violation::FalseDecline)
+    });
     // Only the busiest train of a shard ever changes its fare, and it might really be doing so just then.
-    let mut left = 20;
+    let mut victims = BTreeSet::new();
     let report = run(4, plan(), move |store, transaction| {
-        left -= i32::from(is_booking(&transaction));
-        if left >= 0 && is_booking(&transaction) { declined(1) } else { correct(store, transaction) }
+        let token = token_of_booking(&transaction);
+        if victims.len() < 20 {
+            victims.extend(token.clone());
+        }
+        if token.is_some_and(|token| victims.contains(&token)) {
+            declined(1)
+        } else {
+            correct(store, transaction)
+        }
     });
     assert_finds(&report, Violation::FalseDecline);
 }
 
 #[test]
 fn one_declined_booking_that_was_applied_is_found() {
-    assert_finds(&once(|store, booking| (store.run(&booking), declined(3)).1), Violation::PartialBooking);
+    assert_finds(
+        &striking_one(plan(), |store, booking| (store.run(&booking), declined(3)).1),
+        Violation::PartialBooking,
+    );
 }
 
 #[test]
 fn one_booking_that_is_never_answered_is_found() {
-    assert_finds(&once(|_, _| Response::Withhold), Violation::UnknownOutcome);
+    assert_finds(&striking_one(plan(), |_, _| Response::Withhold), Violation::UnknownOutcome);
 }
 
 #[test]
@@ -263,7 +299,7 @@ fn an_unanswered_booking_is_audited_like_any_other() {
 
 #[test]
 fn one_senseless_reply_is_found() {
-    assert_finds(&once(|_, _| Response::Answer(Answer::TokenMisused)), Violation::WrongReply);
+    assert_finds(&striking_one(plan(), |_, _| Response::Answer(Answer::TokenMisused)), Violation::WrongReply);
 }
 
 #[test]
@@ -277,7 +313,7 @@ fn a_script_that_lacks_any_of_its_writes_is_found() {
 #[test]
 fn one_false_decline_of_a_script_is_found_whatever_its_reason() {
     each([":seat:", ":wallet:"], |kind| {
-        let report = once_in(scripts(), move |_, booking| {
+        let report = striking_one(scripts(), move |_, booking| {
             let is_it = |step: &&Step| matches!(step.op, Op::Require(_)) && on(step, kind);
             declined(booking.steps.iter().find(is_it).unwrap().position)
         });

@@ -7,7 +7,7 @@ use skein_data::{Answer, Op, Rejection, Step, TokenUse, Transaction};
 
 use super::*;
 use crate::Violation;
-use crate::tests::{correct, declined, each, target, without};
+use crate::tests::{correct, declined, each, first_time_only, target, without};
 
 const SHARDS: usize = 2;
 
@@ -53,11 +53,7 @@ fn striking_one(mut bug: impl FnMut(&mut Store, Transaction) -> Response + Send 
 
 /// The same for a bug that no resend can heal, so that it need strike only the first time.
 fn once(bug: impl FnOnce(&mut Store, Transaction) -> Response + Send + 'static) -> Report {
-    let mut bug = Some(bug);
-    striking_one(move |store, transaction| match bug.take() {
-        Some(bug) => bug(store, transaction),
-        None => correct(store, transaction),
-    })
+    striking_one(first_time_only(bug))
 }
 
 #[track_caller]
