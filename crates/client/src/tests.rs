@@ -1,8 +1,9 @@
 //! The client against a fake cluster that fails on cue. With two shards, `{b}` lives on shard 0 and `{a}` on 1.
 
+use std::io::ErrorKind::TimedOut;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -11,13 +12,22 @@ use tokio::time::{sleep, timeout};
 use crate::fake_cluster::{FakeCluster, Health, Response, Store};
 use crate::*;
 
+const PATIENCE: Duration = Duration::from_secs(60);
+
 fn correct(_: usize, store: &mut Store, transaction: skein_data::Transaction) -> Response {
     Response::Answer(store.run(&transaction))
 }
 
 /// Patient enough that no slow machine makes it give up.
-async fn connect(cluster: &FakeCluster) -> Client {
-    Client::connect([cluster.address(0)]).await.unwrap().with_retry_timeout(Duration::from_secs(60))
+pub(crate) async fn connect(cluster: &FakeCluster) -> Client {
+    let began = Instant::now();
+    loop {
+        match Client::connect([cluster.address(0)]).await {
+            Err(Error::Connection { source, .. })
+                if source.kind() == TimedOut && began.elapsed() < PATIENCE => {}
+            connected => return connected.unwrap().with_retry_timeout(PATIENCE),
+        }
+    }
 }
 
 async fn count(client: &Client, key: &str) -> Result<Reply, Error> {

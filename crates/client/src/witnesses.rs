@@ -256,8 +256,7 @@ mod tests {
         let hook = move |_, _: &mut _, _| Response::Unconfirmed(TERM, answer("witnesses"), answer("leader"));
         let cluster = FakeCluster::start(1, hook).unwrap();
         [1, 2].into_iter().for_each(|follower| cluster.set(follower, Health::Testifying(TERM)));
-        let client =
-            Client::connect([cluster.address(0)]).await.unwrap().with_retry_timeout(Duration::from_secs(60));
+        let client = crate::tests::connect(&cluster).await;
         until_witnessed(&client).await;
         (cluster, client)
     }
