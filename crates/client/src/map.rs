@@ -24,7 +24,7 @@ use crate::{Connection, Credentials, Error};
 const SEED_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A shard of which no node has been linked for this long may have been removed. Most failovers are over sooner.
-const REMOVAL_SUSPECTED_AFTER: Duration = Duration::from_millis(250);
+pub(crate) const REMOVAL_SUSPECTED_AFTER: Duration = Duration::from_millis(250);
 
 /// The cluster as one node described it. Clones are cheap. While a client uses one, they all follow the slots that move, and
 /// the shards that are added. Until the last is dropped, a task on the runtime that fetched it follows replaced servers.

@@ -414,9 +414,17 @@ async fn an_overloaded_cluster_gets_few_retries() {
     assert!(attempts.load(Relaxed) <= 25_000, "{attempts:?} attempts");
 }
 
+/// A client that is slow to reach its shard rightly asks the others about it. So only a request that was quicker can be judged.
 #[tokio::test]
 async fn shards_that_are_not_used_get_no_connection() {
-    let cluster = FakeCluster::start(2, correct).unwrap();
-    connect(&cluster).await.mget(["{b}", "{a}"]).await.unwrap();
-    assert_eq!((3..6).map(|node| cluster.accepted(node)).sum::<usize>(), 0);
+    let began = Instant::now();
+    while began.elapsed() < PATIENCE {
+        let cluster = FakeCluster::start(2, correct).unwrap();
+        let (client, asked) = (connect(&cluster).await, Instant::now());
+        client.mget(["{b}", "{a}"]).await.unwrap();
+        if asked.elapsed() < map::REMOVAL_SUSPECTED_AFTER {
+            return assert_eq!((3..6).map(|node| cluster.accepted(node)).sum::<usize>(), 0);
+        }
+    }
+    panic!("no request was quick enough");
 }
