@@ -3,17 +3,27 @@
 //! Each shard must prove that such a `TTL` has stayed the same for some message delays. That of `PX 1500` falls after a millisecond, in
 //! every attempt. But a lifetime may count from any time since its request came. So a later attempt gives what is left of it.
 
+use std::collections::BTreeSet;
+
 use crate::{Deadline, ExpiryOp, Op, Part, Precision, Step};
 
 impl Part {
     /// The lifetimes that it gives and whose `TTL` it then reads, each with the time for which that stays the same.
+    /// No `TTL` shows one that a step in between has replaced.
     pub fn lifetimes_read_back(&self) -> impl Iterator<Item = (&Step, u64)> {
-        let steps = || self.steps.iter().enumerate();
-        let reads = steps().filter(|(_, step)| step.shows_time() == Some(Precision::Seconds));
-        let mut last_read = std::collections::BTreeMap::new();
-        last_read.extend(reads.map(|(at, step)| (&step.key, at)));
-        let given = steps().filter(move |(at, step)| last_read.get(&step.key).is_some_and(|read| read >= at));
-        given.filter_map(|(_, step)| Some((step, step.expiry_op()?.first_ttl_lasts_ms()?)))
+        let (mut shown_later, mut lifetimes) = (BTreeSet::new(), Vec::new());
+        for step in self.steps.iter().rev() {
+            if step.shows_time() == Some(Precision::Seconds) {
+                shown_later.insert(&step.key);
+            } else if shown_later.contains(&step.key) {
+                let steady_ms = step.expiry_op().and_then(ExpiryOp::first_ttl_lasts_ms);
+                lifetimes.extend(steady_ms.map(|steady_ms| (step, steady_ms)));
+                if step.replaces_any_lifetime() {
+                    shown_later.remove(&step.key);
+                }
+            }
+        }
+        lifetimes.into_iter().rev()
     }
 
     /// The same part, with all its lifetimes begun `by_ms` earlier. `None` if one would be over, or is compared with another's.
@@ -31,5 +41,17 @@ impl Part {
             }
         }
         Some(part)
+    }
+}
+
+impl Step {
+    /// Whether its key, if it has a lifetime, is sure to lose that one.
+    fn replaces_any_lifetime(&self) -> bool {
+        match self.expiry_op() {
+            Some(ExpiryOp::Set { condition, deadline, .. }) => condition.is_none() && deadline.is_some(),
+            Some(ExpiryOp::Limit(_, only)) => only.having != Some(false) && only.later.is_none(),
+            Some(op) => *op == ExpiryOp::Persist,
+            None => matches!(self.op, Op::Set(_) | Op::Delete),
+        }
     }
 }

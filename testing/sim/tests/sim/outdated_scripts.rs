@@ -44,12 +44,45 @@ fn nor_if_it_has_whole_seconds() -> TestResult {
     )
 }
 
+/// The same for a script that makes these `calls` between giving a lifetime and reading its key's `TTL`.
+fn is_only_refused_after(calls: &[&str]) -> TestResult {
+    let calls = String::from_iter(calls.iter().map(|call| format!("redis.call({call}) ")));
+    let source =
+        format!("local k = KEYS[1] redis.call('SET', k, 1, 'PX', 1500) {calls}return redis.call('TTL', k)");
+    is_only_refused(&source, "new1", 10)
+}
+
+#[test]
+fn nor_if_another_has_replaced_it() -> TestResult {
+    let calls = [
+        "'EXPIRE', k, 15",
+        "'EXPIRE', k, 15, 'XX'",
+        "'SET', k, 2, 'EX', 15",
+        "'SET', k, 2",
+        "'PERSIST', k",
+        "'DEL', k",
+    ];
+    calls.into_iter().try_for_each(|call| is_only_refused_after(&[call]))
+}
+
+#[test]
+fn one_that_a_ttl_has_shown_is_blamed_whatever_else_the_script_does() -> TestResult {
+    let cases: [&[&str]; 6] = [
+        &["'TTL', k", "'EXPIRE', k, 15"],
+        &["'EXPIRE', k, 15, 'NX'"],
+        &["'EXPIRE', k, 15, 'LT'"],
+        &["'SET', k, 2, 'NX', 'EX', 15"],
+        &["'SET', k, 2, 'KEEPTTL'"],
+        &["'INCR', k"],
+    ];
+    cases.into_iter().try_for_each(|calls| {
+        let ended = format!("{:?}", is_only_refused_after(calls));
+        ensure(ended.contains("give whole seconds"), (calls, &ended))
+    })
+}
+
 #[test]
 #[should_panic(expected = "give whole seconds")]
-fn nor_if_another_has_replaced_it() {
-    is_only_refused(
-        "redis.call('SET', KEYS[1], 1, 'PX', 1500) redis.call('EXPIRE', KEYS[1], 15) return redis.call('TTL', KEYS[1])",
-        "new1",
-        10,
-    ).unwrap();
+fn nor_if_a_conditional_one_has_replaced_it() {
+    is_only_refused_after(&["'EXPIRE', k, 15, 'GT'"]).unwrap();
 }
