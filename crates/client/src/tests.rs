@@ -1,8 +1,9 @@
 //! The client against a fake cluster that fails on cue. With two shards, `{b}` lives on shard 0 and `{a}` on 1.
 
+use std::io::ErrorKind::TimedOut;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -11,13 +12,22 @@ use tokio::time::{sleep, timeout};
 use crate::fake_cluster::{FakeCluster, Health, Response, Store};
 use crate::*;
 
+const PATIENCE: Duration = Duration::from_secs(60);
+
 fn correct(_: usize, store: &mut Store, transaction: skein_data::Transaction) -> Response {
     Response::Answer(store.run(&transaction))
 }
 
 /// Patient enough that no slow machine makes it give up.
-async fn connect(cluster: &FakeCluster) -> Client {
-    Client::connect([cluster.address(0)]).await.unwrap().with_retry_timeout(Duration::from_secs(60))
+pub(crate) async fn connect(cluster: &FakeCluster) -> Client {
+    let began = Instant::now();
+    loop {
+        match Client::connect([cluster.address(0)]).await {
+            Err(Error::Connection { source, .. })
+                if source.kind() == TimedOut && began.elapsed() < PATIENCE => {}
+            connected => return connected.unwrap().with_retry_timeout(PATIENCE),
+        }
+    }
 }
 
 async fn count(client: &Client, key: &str) -> Result<Reply, Error> {
@@ -404,9 +414,17 @@ async fn an_overloaded_cluster_gets_few_retries() {
     assert!(attempts.load(Relaxed) <= 25_000, "{attempts:?} attempts");
 }
 
+/// A client that is slow to reach its shard rightly asks the others about it. So only a request that was quicker can be judged.
 #[tokio::test]
 async fn shards_that_are_not_used_get_no_connection() {
-    let cluster = FakeCluster::start(2, correct).unwrap();
-    connect(&cluster).await.mget(["{b}", "{a}"]).await.unwrap();
-    assert_eq!((3..6).map(|node| cluster.accepted(node)).sum::<usize>(), 0);
+    let began = Instant::now();
+    while began.elapsed() < PATIENCE {
+        let cluster = FakeCluster::start(2, correct).unwrap();
+        let (client, asked) = (connect(&cluster).await, Instant::now());
+        client.mget(["{b}", "{a}"]).await.unwrap();
+        if asked.elapsed() < map::REMOVAL_SUSPECTED_AFTER {
+            return assert_eq!((3..6).map(|node| cluster.accepted(node)).sum::<usize>(), 0);
+        }
+    }
+    panic!("no request was quick enough");
 }
