@@ -19,6 +19,8 @@ pub struct Frame {
     pub stretch: Stretch,
     /// All its changes in the order of delivery, each with its encoded size.
     pub changes: Vec<(Change, usize)>,
+    /// Its [receipts](Change::receipt) are among those. Release 0.2.0 records none.
+    pub has_receipts: bool,
 }
 
 /// What precedes a frame's changes.
@@ -28,6 +30,9 @@ pub struct Head {
     pub stretch: Stretch,
     body_bytes: u64,
     body_checksum: u64,
+    /// It follows the rest, where 0.2.0 does not look.
+    #[serde(skip)]
+    has_receipts: bool,
 }
 
 impl Head {
@@ -37,7 +42,9 @@ impl Head {
     /// What to put before `body`, which is the changes [encoded](encode) one after another.
     pub fn encode(stretch: Stretch, body: &[u8]) -> Vec<u8> {
         let mut bytes = vec![0];
-        encode(&Self { stretch, body_bytes: body.len() as u64, body_checksum: xxh3_64(body) }, &mut bytes);
+        let head =
+            Self { stretch, body_bytes: body.len() as u64, body_checksum: xxh3_64(body), has_receipts: true };
+        encode(&(head, head.has_receipts), &mut bytes);
         bytes[0] = u8::try_from(bytes.len() - 1).expect("a head has only a few numbers");
         bytes.extend(xxh3_64_with_seed(&bytes[1..], VERSION).to_le_bytes());
         bytes
@@ -48,7 +55,8 @@ impl Head {
         let (&length, rest) = bytes.split_first()?;
         let (encoded, rest) = rest.split_at_checked(length.into())?;
         let is_intact = *rest.first_chunk()? == xxh3_64_with_seed(encoded, VERSION).to_le_bytes();
-        let head: Self = postcard::from_bytes(encoded).ok().filter(|_| is_intact)?;
+        let (mut head, added) = postcard::take_from_bytes::<Self>(encoded).ok().filter(|_| is_intact)?;
+        head.has_receipts = postcard::from_bytes(added).unwrap_or(false);
         Some((head, head.body_bytes.checked_add((1 + encoded.len() + size_of::<u64>()) as u64)?))
     }
 }
@@ -69,7 +77,7 @@ impl Frame {
             body = left;
         }
         *bytes = rest;
-        Some(Self { stretch: head.stretch, changes })
+        Some(Self { stretch: head.stretch, changes, has_receipts: head.has_receipts })
     }
 }
 

@@ -200,8 +200,8 @@ impl Applier<'_> {
                 match &replayed {
                     Some(Ok(writes)) => {
                         let mut change =
-                            delivery.change(part, writes, batch).filter(|_| !batch.gave_up.get());
-                        if let Some(change) = &mut change {
+                            delivery.change(part, writes, batch).or_else(|| delivery.receipt(part));
+                        if let Some(change) = change.as_mut().filter(|_| !batch.gave_up.get()) {
                             change.restores |= change.flip.is_some() && delivery.proposed.origin != origin;
                             self.recorder.add(change);
                         }

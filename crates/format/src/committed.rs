@@ -46,6 +46,13 @@ impl Delivery {
         Some(change)
     }
 
+    /// What to record if the part has no [change](Self::change), but another part may have one.
+    pub fn receipt(&self, part: &Part) -> Option<Change> {
+        let shards = &self.proposed.destinations;
+        (shards.len() > 1 && !part.is_cross_shard_read)
+            .then(|| Change::receipt(self.decision.timestamp, shards))
+    }
+
     /// Replays the part [in memory](Scratch::replay), on top of a store that may give up.
     pub fn apply_to_scratch(&self, scratch: &mut Scratch, store: &impl View) -> Option<()> {
         let Self { proposed, decision, .. } = self;

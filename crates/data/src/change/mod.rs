@@ -147,6 +147,19 @@ impl Change {
         (change.flushes || !change.edits.is_empty() || !change.writes.is_empty()).then_some(change)
     }
 
+    /// A **receipt** says that a shard has taken part in a transaction of these shards, and has changed nothing. It names no block, so
+    /// readers of 0.2.0 take it for a change that they have had.
+    pub fn receipt(timestamp: Timestamp, shards: &[ShardId]) -> Self {
+        let mut receipt = Self { timestamp, ..Self::default() };
+        receipt.name_shards(shards);
+        receipt
+    }
+
+    /// Whether this item of a change log is a [receipt](Self::receipt).
+    pub fn is_receipt(&self) -> bool {
+        self.index == 0
+    }
+
     /// Notes all shards of its transaction. That goes under a key of no slot, which the readers of every release pass over.
     pub fn name_shards(&mut self, shards: &[ShardId]) {
         let name = SmallVec::<[u8; 16]>::from_iter(shards.iter().flat_map(|shard| shard.to_le_bytes()));

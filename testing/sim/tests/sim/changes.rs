@@ -82,3 +82,10 @@ fn a_replica_that_catches_up_ends_a_stretch_with_each_ballot() -> TestResult {
     cluster.run(1_000 * DELAY_US)?;
     check(cluster)
 }
+
+#[test]
+fn a_shard_that_a_transaction_only_reads_does_not_seem_to_have_lost_it() -> TestResult {
+    let mut cluster = recording()?;
+    cluster.call("s2a", "get x0, set x1 a")?;
+    check(cluster)
+}

@@ -12,7 +12,7 @@ use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use super::moments::reach_ms;
 use super::{Place, Running};
-use crate::harness::{Cluster, eventually, ok, succeeds};
+use crate::harness::{Cluster, eventually, ok, succeeds, text};
 
 #[test]
 fn a_silent_leader_holds_up_no_save() {
@@ -138,4 +138,32 @@ fn a_second_gap_during_its_new_base_does_not_end_it() {
     }
     let resumed_ms = unix_ms();
     eventually("a later save", || reach_ms(&place) > resumed_ms);
+}
+
+#[test]
+fn it_adds_no_half_of_a_transaction_that_one_shard_has_lost() {
+    let (cluster, place) = (Cluster::start(2), Place::folder());
+    let [seat, wallet] = [0, 1].map(|shard| cluster.key(shard, "n"));
+    let write =
+        |value| assert_eq!(cluster.ask("s0a", &[format!("MSET {seat} {value} {wallet} {value}")]), ok());
+    write("kept");
+    succeeds(&mut place.backup(&cluster, ""));
+    let kept_ms = reach_ms(&place);
+    let torn_ms = cluster.roll_back_some_after(&["s1a", "s1b", "s1c"], || {
+        write("torn");
+        // The first shard has then committed its half.
+        assert_eq!(cluster.ask("s0a", &[format!("SET {seat} torn")]), ok());
+        unix_ms()
+    });
+    write("later");
+    drop(place.follow(&cluster));
+
+    place.restores_nothing(&format!("--until {}", torn_ms + 10), "has no backup of");
+    for (options, value) in [(format!("--until {kept_ms}"), "kept"), (String::new(), "later")] {
+        let restored = place.restore(1, &options);
+        assert_eq!(
+            [&seat, &wallet].map(|key| restored.ask("s0a", &[format!("GET {key}")])),
+            [text(value), text(value)]
+        );
+    }
 }

@@ -4,6 +4,7 @@ mod pending;
 mod replaced;
 mod replay;
 mod resized;
+mod rollbacks;
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};

@@ -37,8 +37,11 @@ impl Changes {
     /// Called once for each delivery of each shard, before `store` has its writes.
     pub fn on_delivery(&mut self, shard: ShardId, delivery: &Delivery, writes: &[Write], store: &impl View) {
         self.deliveries.entry(shard).or_default().push((delivery.index, delivery.decision.timestamp.counter));
-        let change = delivery.change(&delivery.proposed.part.unpack(), writes, store);
-        self.logs.entry(shard).or_default().changes.extend(change);
+        let (part, log) = (delivery.proposed.part.unpack(), self.logs.entry(shard).or_default());
+        match delivery.change(&part, writes, store) {
+            Some(change) => log.changes.push(change),
+            None => log.receipts.extend(delivery.receipt(&part).map(|receipt| (delivery.index, receipt))),
+        }
     }
 
     /// No simulated tick ever lapses, so a shard that has begun to record goes on, on every replica and after every restart.
@@ -107,7 +110,7 @@ impl Changes {
 
     /// Whether a reader can have all changes of a shard that has given its slots away.
     pub fn has_ended(&self, shard: ShardId) -> bool {
-        self.logs.get(&shard).is_some_and(|Log { changes, stretches }| {
+        self.logs.get(&shard).is_some_and(|Log { changes, stretches, .. }| {
             let last = changes.iter().map(|change| change.timestamp.counter).max().unwrap_or(0);
             stretches
                 .iter()

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use skein_changes::{Cursor, Frame, Merge, Want};
 use skein_data::{Change, Roster, ShardId, Timestamp};
-use skein_protocol::Stretch;
+use skein_protocol::{Index, Stretch};
 
 use crate::check::{CheckResult, Invariant, Violation, ensure};
 use crate::rng::Rng;
@@ -13,6 +13,8 @@ use crate::rng::Rng;
 #[derive(Default)]
 pub(super) struct Log {
     pub changes: Vec<Change>,
+    /// Each with its block.
+    pub receipts: Vec<(Index, Change)>,
     pub stretches: Vec<Stretch>,
 }
 
@@ -23,9 +25,14 @@ impl Log {
             Vec::from_iter(self.stretches.iter().filter(|it| want.is_past(it.from) && !want.is_past(it.to)));
         let last = self.stretches.iter().max_by_key(|it| (it.to.index, it.resolved))?;
         let stretch = if next.is_empty() { Stretch { from: last.to, ..*last } } else { *rng.pick(&next) };
-        let changes =
-            self.changes.iter().filter(|it| stretch.from.index < it.index && it.index <= stretch.to.index);
-        Some(Frame { stretch, changes: changes.map(|change| (change.clone(), 1)).collect() })
+        let receipts = self.receipts.iter().map(|(index, receipt)| (*index, receipt));
+        let all = self.changes.iter().map(|change| (change.index, change)).chain(receipts);
+        let changes = all.filter(|(index, _)| (stretch.from.index + 1..=stretch.to.index).contains(index));
+        Some(Frame {
+            stretch,
+            changes: changes.map(|(_, change)| (change.clone(), 1)).collect(),
+            has_receipts: true,
+        })
     }
 }
 

@@ -7,6 +7,11 @@
 //! 4. Nor does its log. Shards that went back to copies of their folders keep their origins. But their [`Lineage`] lacks a block that the cursor
 //!    names, or has another [`Resolver`] for its transaction. Where there is none to ask, they mostly lack that transaction, or
 //!    have a later timestamp in a block than was seen there.
+//! 5. A cursor knows nothing of copies that were made after it. So each shard of a transaction must have recorded that, if only by a
+//!    [receipt](Change::receipt). Receipts do not come out, and have no say in which shards are read.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -102,6 +107,8 @@ struct Shard {
     first_resolver: Resolver,
     /// The flip for which it was added.
     needed_for: Timestamp,
+    /// It has the receipts for all larger counters.
+    receipts_above: u64,
 }
 
 impl Shard {
@@ -119,6 +126,35 @@ impl Shard {
             resolvers: [(above, Resolver::UNKNOWN)].into(),
             first_resolver: Resolver::UNKNOWN,
             needed_for,
+            receipts_above: 0,
+        }
+    }
+
+    /// The timestamp of its last change that has yet to come out.
+    fn last_change(&self) -> Option<Timestamp> {
+        self.pending.values().rfind(|(change, _)| !change.is_receipt()).map(|(change, _)| change.timestamp)
+    }
+
+    /// Its change or receipt with this timestamp, before which it must have none.
+    fn first_at(&self, timestamp: Timestamp) -> Option<&Change> {
+        self.pending
+            .first_key_value()
+            .filter(|(first, _)| **first == timestamp)
+            .map(|(_, (change, _))| change)
+    }
+
+    /// Removes that.
+    fn take(&mut self, timestamp: Timestamp) -> Option<Change> {
+        let (change, bytes) = self.pending.first_entry().filter(|entry| *entry.key() == timestamp)?.remove();
+        self.pending_bytes -= bytes;
+        Some(change)
+    }
+
+    /// Whether it has not recorded its part in the transaction of `other`, which is next. After a rollback it may have used that timestamp again.
+    fn has_lost(&self, other: &Change) -> bool {
+        match self.first_at(other.timestamp) {
+            Some(own) => own.shards().zip(other.shards()).is_some_and(|(own, other)| own.ne(other)),
+            None => other.timestamp.counter > self.receipts_above,
         }
     }
 
@@ -154,7 +190,7 @@ impl Shard {
 
     /// A shard is removed only once it has no slots, and has resolved all that it took part in.
     fn may_end_with(&self, last: &Stretch) -> bool {
-        let latest = self.pending.keys().next_back().map_or(self.needed_for, |&it| it.max(self.needed_for));
+        let latest = self.last_change().map_or(self.needed_for, |it| it.max(self.needed_for));
         !last.has_slots && last.resolved >= latest.counter.max(self.want.above)
     }
 
@@ -162,7 +198,7 @@ impl Shard {
     fn is_spent(&self, position: Timestamp) -> bool {
         self.last.is_some_and(|last| {
             !last.has_slots && last.resolved >= position.counter && last.to.index == self.want.after
-        }) && self.pending.is_empty()
+        }) && self.last_change().is_none()
             && self.ceiling == u64::MAX
             && position >= self.needed_for
     }
@@ -233,7 +269,11 @@ impl Merge {
     }
 
     /// Takes in a frame from any replica of the shard. One that does not follow on what the merge has is ignored.
-    pub fn add(&mut self, id: ShardId, Frame { stretch, changes }: Frame) -> Result<(), NewOrigin> {
+    pub fn add(
+        &mut self,
+        id: ShardId,
+        Frame { stretch, changes, has_receipts }: Frame,
+    ) -> Result<(), NewOrigin> {
         let Some(shard) = self.shards.get_mut(&id) else { return Ok(()) };
         if shard.last.is_some_and(|last| last.origin != stretch.origin) {
             return Err(NewOrigin);
@@ -247,11 +287,15 @@ impl Merge {
             return Ok(());
         }
         shard.note_resolver(&stretch)?;
+        if !has_receipts {
+            shard.receipts_above = shard.receipts_above.max(stretch.to.highest);
+        }
         let Cursor { timestamp: position, member, .. } = self.cursor;
         for (mut change, bytes) in changes {
-            let timestamp = change.timestamp;
-            let is_new = change.index > shard.want.after && timestamp.counter > shard.want.above;
-            if timestamp == position {
+            let (timestamp, is_receipt) = (change.timestamp, change.is_receipt());
+            let is_new =
+                (is_receipt || change.index > shard.want.after) && timestamp.counter > shard.want.above;
+            if timestamp == position && !is_receipt {
                 self.lacks_own = false;
                 change.edits.retain(|edit| Some(edit.member) > member);
             }
@@ -259,7 +303,9 @@ impl Merge {
                 && timestamp.counter <= shard.ceiling
                 && (timestamp > position || (timestamp == position && member.is_some()))
             {
-                self.latest = self.latest.max(timestamp.counter);
+                if !is_receipt {
+                    self.latest = self.latest.max(timestamp.counter);
+                }
                 shard.pending.entry(timestamp).or_insert_with(|| {
                     shard.pending_bytes += bytes;
                     (change, bytes)
@@ -286,13 +332,11 @@ impl Merge {
         if self.lacks_own && resolved > self.cursor.timestamp {
             return Err(NewOrigin);
         }
-        let firsts = self.shards.values().filter_map(|shard| shard.pending.first_key_value());
-        let Some((&timestamp, (first, _))) =
-            firsts.min_by_key(|(timestamp, _)| **timestamp).filter(|(first, _)| **first <= resolved)
-        else {
+        let Some(timestamp) = self.next_change(resolved) else {
             self.pass(resolved.counter);
             return Ok(None);
         };
+        let first = self.changes_at(timestamp).next().expect("it was just found");
         if first.restores {
             return Err(NewOrigin);
         }
@@ -305,14 +349,11 @@ impl Merge {
             self.is_rescoped = true;
             return Ok(None);
         }
-        let mut parts = SmallVec::<[(_, Change); 1]>::new();
-        for (&id, shard) in &mut self.shards {
-            if let Some(entry) = shard.pending.first_entry().filter(|entry| *entry.key() == timestamp) {
-                let (change, bytes) = entry.remove();
-                shard.pending_bytes -= bytes;
-                parts.push((id, change));
-            }
+        if self.changes_at(timestamp).any(|change| self.is_torn(change)) {
+            return Err(NewOrigin);
         }
+        let taken = self.shards.iter_mut().filter_map(|(&id, shard)| Some((id, shard.take(timestamp)?)));
+        let parts = SmallVec::<[_; 1]>::from_iter(taken.filter(|(_, change)| !change.is_receipt()));
         if let Some(flip) = parts[0].1.flip
             && !parts.iter().any(|(id, change)| *id == flip.to && !change.restores)
         {
@@ -327,6 +368,31 @@ impl Merge {
             self.cursor.resolvers = self.shards.values_mut().map(resolver).collect();
         }
         Ok(Some(Commit { timestamp, parts, cursor: self.cursor.clone() }))
+    }
+
+    /// The timestamp of the next change, if that is `resolved`. It drops the receipts before it.
+    fn next_change(&mut self, resolved: Timestamp) -> Option<Timestamp> {
+        loop {
+            let firsts = self.shards.values().filter_map(|shard| shard.pending.keys().next());
+            let timestamp = *firsts.min().filter(|first| **first <= resolved)?;
+            if self.changes_at(timestamp).next().is_some() {
+                return Some(timestamp);
+            }
+            self.shards.values_mut().for_each(|shard| drop(shard.take(timestamp)));
+        }
+    }
+
+    /// The changes with the earliest timestamp, which is this.
+    fn changes_at(&self, timestamp: Timestamp) -> impl Iterator<Item = &Change> {
+        let firsts = self.shards.values().filter_map(move |shard| shard.first_at(timestamp));
+        firsts.filter(|change| !change.is_receipt())
+    }
+
+    /// Whether it has taken effect, although one of its transaction's shards has lost that. One that only saves a token need not have.
+    fn is_torn(&self, change: &Change) -> bool {
+        let mut shards = change.shards().into_iter().flatten().filter_map(|id| self.shards.get(&id));
+        (change.flushes || change.flip.is_some() || !change.edits.is_empty())
+            && shards.any(|shard| shard.has_lost(change))
     }
 
     /// Moves the cursor past all timestamps with this counter, unless it is there already.

@@ -1,0 +1,38 @@
+# After a rollback to copies made after its cursor, a feed showed halves of transactions
+
+Status: fixed. Found by a model testing the feed.
+
+## How it showed
+
+A cursor was saved, the folders of shard 1 were copied, and an `MSET` wrote to shards 0 and 1. Shard 1 went back to its copies. The feed from that cursor showed the write to shard 0 alone, and went on.
+
+Backups read by the same merge. An incremental or following one added the half to its chain, and `--until` restored that moment.
+
+## Cause
+
+[A cursor notices a rollback](backup-mixes-two-histories.md) by the blocks that it has seen, and these copies have them all. The merge took a shard without a change for one on which the transaction had changed nothing.
+
+## Fix
+
+Each change already names all shards of its transaction. Now a shard on which it changes nothing records a **receipt**, unless the whole transaction only reads.
+If a named shard has resolved the timestamp with neither, or has it for a transaction of other shards, the feed ends before that line. A backup takes a new base.
+That also covers a move whose source has gone back, if the target is being read.
+
+A receipt is a change that names no block, which readers of 0.2.0 pass over. A byte at the end of a frame's head, which they do not look at, says that the frame has its receipts. None is expected up to the end of a frame without it.
+So no level is needed, and none would do: a node that restarts at level 3 records old blocks again, while another shard still has the frames that 0.2.0 wrote for them.
+
+## What it does not do
+
+- The cluster itself keeps the half, and so does the new base. See [lost commits](../../docs/disasters.md#lost-commits).
+- Nothing is checked in what 0.2.0 has recorded.
+- A transaction of which only the token is left ends no feed, and shows in none.
+- If no transaction is torn, there is no error. The feed then has just the history that the cluster has.
+
+## Cost
+
+While somebody reads, about 25 bytes on each replica of a shard that a writing transaction leaves unchanged, and a byte in each frame. The time was not measured.
+
+## Test
+
+On real processes, `feed::rollbacks` and `backup::following::it_adds_no_half_of_a_transaction_that_one_shard_has_lost`. All failed before.
+`merge::tests` in `skein-changes` has frames of 0.2.0 and a timestamp that is used again. Every simulated seed with a reader fails at a false alarm, and the mutant is `NoReceipts`.
