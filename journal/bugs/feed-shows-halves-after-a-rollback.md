@@ -16,7 +16,7 @@ Backups read by the same merge. An incremental or following one added the half t
 
 Each change already names all shards of its transaction. Now a shard on which it changes nothing records a **receipt**, unless the whole transaction only reads.
 If a named shard has resolved the timestamp with neither, or has it for a transaction of other shards, the feed ends before that line. A backup takes a new base.
-That also covers a move whose source has gone back, if the target is being read.
+That also covers a move whose source has gone back, if the target is being read. [If it is not](feed-misses-the-target-of-a-lost-move.md), another rule stops the halves.
 
 A receipt is a change that names no block, which readers of 0.2.0 pass over. A byte at the end of a frame's head, which they do not look at, says that the frame has its receipts. None is expected up to the end of a frame without it.
 So no level is needed, and none would do: a node that restarts at level 3 records old blocks again, while another shard still has the frames that 0.2.0 wrote for them.
@@ -26,7 +26,7 @@ So no level is needed, and none would do: a node that restarts at level 3 record
 - The cluster itself keeps the half, and so does the new base. See [lost commits](../../docs/disasters.md#lost-commits).
 - Nothing is checked in what 0.2.0 has recorded.
 - A transaction of which only the token is left ends no feed, and shows in none.
-- If no transaction is torn, there is no error. The feed then has just the history that the cluster has.
+- If no transaction is torn, there is no error. The feed then has the history that the cluster has kept, except after such a move.
 
 ## Cost
 

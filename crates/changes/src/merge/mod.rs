@@ -9,6 +9,8 @@
 //!    have a later timestamp in a block than was seen there.
 //! 5. A cursor knows nothing of copies that were made after it. So each shard of a transaction must have recorded that, if only by a
 //!    [receipt](Change::receipt). Receipts do not come out, and have no say in which shards are read.
+//! 6. A shard without slots takes part only in moves, and in transactions of all shards. One that is not read, and takes part in another, has
+//!    slots by a flip that their former owner has lost. That owner also [records](Change::restores) when it hears of the flip, but only later.
 
 #[cfg(test)]
 mod tests;
@@ -349,7 +351,7 @@ impl Merge {
             self.is_rescoped = true;
             return Ok(None);
         }
-        if self.changes_at(timestamp).any(|change| self.is_torn(change)) {
+        if self.changes_at(timestamp).any(|change| self.is_torn(change) || self.shows_lost_flip(change)) {
             return Err(NewOrigin);
         }
         let taken = self.shards.iter_mut().filter_map(|(&id, shard)| Some((id, shard.take(timestamp)?)));
@@ -393,6 +395,16 @@ impl Merge {
         let mut shards = change.shards().into_iter().flatten().filter_map(|id| self.shards.get(&id));
         (change.flushes || change.flip.is_some() || !change.edits.is_empty())
             && shards.any(|shard| shard.has_lost(change))
+    }
+
+    /// Whether its transaction names a shard that is not read, although it leaves out one that is not being removed.
+    fn shows_lost_flip(&self, change: &Change) -> bool {
+        let named = || change.shards().into_iter().flatten();
+        let is_active =
+            |shard: &Shard| shard.last.is_some_and(|last| last.has_slots) || shard.last_change().is_some();
+        !change.edits.is_empty()
+            && named().any(|id| !self.shards.contains_key(&id))
+            && self.shards.iter().any(|(&other, shard)| named().all(|id| id != other) && is_active(shard))
     }
 
     /// Moves the cursor past all timestamps with this counter, unless it is there already.

@@ -47,7 +47,13 @@ fn a_transaction_comes_out_only_if_each_of_its_shards_has_recorded_it() {
     assert_eq!(beside(Some(Change::receipt(TIMESTAMP, &[0, 1]))), Ok(vec![0]));
     assert_eq!(beside(None), Err(NewOrigin));
     assert_eq!(beside(Some(write(&[1]))), Err(NewOrigin), "another has its timestamp");
-    assert_eq!(read(write(&[0, 2]), [frame(1, 9, None, false)]), Ok(vec![0]), "shard 2 has no slots");
+}
+
+#[test]
+fn a_shard_that_is_not_read_may_take_part_only_in_a_transaction_of_all_shards() {
+    let receipt = Change::receipt(TIMESTAMP, &[0, 1, 2]);
+    assert_eq!(read(write(&[0, 1, 2]), [frame(1, 9, Some(receipt), false)]), Ok(vec![0]));
+    assert_eq!(read(write(&[0, 2]), [frame(1, 9, None, false)]), Err(NewOrigin));
 }
 
 #[test]

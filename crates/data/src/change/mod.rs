@@ -34,8 +34,8 @@ pub struct Change {
     pub flushes: bool,
     /// It has given these slots to another shard, whose epoch for them is the timestamp. Both shards record that.
     pub flip: Option<Handover>,
-    /// It has ended a restore, whose rows are in no change, or is a flip from before a forced recovery of its shard. No reader can go on
-    /// from before it.
+    /// It has ended a restore, whose rows are in no change, is a flip from before a forced recovery of its shard, or
+    /// [stands in](ControlOp::Adopt) for a flip that the shard has lost. No reader can go on from before it.
     pub restores: bool,
     /// What it has done to keys, in order.
     pub edits: Vec<Edit>,
@@ -129,7 +129,10 @@ impl Change {
             ..Self::default()
         };
         if let Some(Control { handover, action }) = part.control() {
-            if matches!(action, ControlOp::Restore { next: RestoreStage::Restored(_), .. }) {
+            if matches!(
+                action,
+                ControlOp::Restore { next: RestoreStage::Restored(_), .. } | ControlOp::Adopt(_)
+            ) {
                 return Verdict::are_applied(verdicts).then_some(Self { restores: true, ..change });
             }
             let flips = matches!(action, ControlOp::Flip { .. }) && Verdict::are_applied(verdicts);

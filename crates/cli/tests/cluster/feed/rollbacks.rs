@@ -52,3 +52,42 @@ fn the_feed_ends_at_a_move_that_its_source_has_lost() {
     });
     until_it_fails(&cluster, &cursor, &[]);
 }
+
+/// Gives the second key to a new shard, does `work`, and has the former owner go back to before that. Returns an earlier cursor too.
+fn lose_a_move_to_a_new_shard(work: impl FnOnce(&Cluster, &[String; 2])) -> (Cluster, String) {
+    let mut cluster = Cluster::start(2);
+    let (cursor, keys) = (Lines::start(&cluster).stop(), [0, 1].map(|shard| cluster.key(shard, "n")));
+    cluster.resize("add-shard");
+    cluster.roll_back_some_after(&SECOND, || {
+        cluster.move_slots("8192-16383", 2);
+        work(&cluster, &keys);
+        overwrite(&cluster, &keys[0]);
+    });
+    (cluster, cursor)
+}
+
+#[test]
+fn the_feed_ends_before_a_transaction_with_a_new_shard_whose_source_has_lost_the_move() {
+    let (cluster, cursor) = lose_a_move_to_a_new_shard(|cluster, [seat, wallet]| {
+        assert_eq!(cluster.ask("s0a", &[format!("MSET {seat} moved {wallet} moved")]), ok());
+    });
+    until_it_fails(&cluster, &cursor, &[]);
+}
+
+#[test]
+fn the_feed_ends_once_a_source_hears_of_a_move_to_a_new_shard_that_it_has_lost() {
+    let (cluster, cursor) = lose_a_move_to_a_new_shard(|cluster, [_, wallet]| overwrite(cluster, wallet));
+    let mut feed = Lines::resume(&cluster, &cursor);
+    eventually("the feed to fail", || {
+        (feed.lines.try_iter().count(), feed.process.try_wait().unwrap()).1.is_some()
+    });
+    fails_saying(&mut from(&cluster, &cursor), "rolled back");
+}
+
+/// See `journal/bugs/feed-misses-the-target-of-a-lost-move.md`.
+#[test]
+#[should_panic(expected = "the feed should have ended")]
+fn the_feed_passes_over_no_write_to_a_new_shard_whose_source_has_lost_the_move() {
+    let (cluster, cursor) = lose_a_move_to_a_new_shard(|cluster, [_, wallet]| overwrite(cluster, wallet));
+    until_it_fails(&cluster, &cursor, &[]);
+}
