@@ -34,8 +34,8 @@ pub struct Change {
     pub flushes: bool,
     /// It has given these slots to another shard, whose epoch for them is the timestamp. Both shards record that.
     pub flip: Option<Handover>,
-    /// It has ended a restore, whose rows are in no change, or is a flip from before a forced recovery of its shard. No reader can go on
-    /// from before it.
+    /// It has ended a restore, whose rows are in no change, is a flip from before a forced recovery of its shard, or
+    /// [stands in](ControlOp::Adopt) for a flip that the shard has lost. No reader can go on from before it.
     pub restores: bool,
     /// What it has done to keys, in order.
     pub edits: Vec<Edit>,
@@ -129,7 +129,10 @@ impl Change {
             ..Self::default()
         };
         if let Some(Control { handover, action }) = part.control() {
-            if matches!(action, ControlOp::Restore { next: RestoreStage::Restored(_), .. }) {
+            if matches!(
+                action,
+                ControlOp::Restore { next: RestoreStage::Restored(_), .. } | ControlOp::Adopt(_)
+            ) {
                 return Verdict::are_applied(verdicts).then_some(Self { restores: true, ..change });
             }
             let flips = matches!(action, ControlOp::Flip { .. }) && Verdict::are_applied(verdicts);
@@ -145,6 +148,19 @@ impl Change {
         };
         change.writes = writes.iter().filter(is_stored).cloned().collect();
         (change.flushes || !change.edits.is_empty() || !change.writes.is_empty()).then_some(change)
+    }
+
+    /// A **receipt** says that a shard has taken part in a transaction of these shards, and has changed nothing. It names no block, so
+    /// readers of 0.2.0 take it for a change that they have had.
+    pub fn receipt(timestamp: Timestamp, shards: &[ShardId]) -> Self {
+        let mut receipt = Self { timestamp, ..Self::default() };
+        receipt.name_shards(shards);
+        receipt
+    }
+
+    /// Whether this item of a change log is a [receipt](Self::receipt).
+    pub fn is_receipt(&self) -> bool {
+        self.index == 0
     }
 
     /// Notes all shards of its transaction. That goes under a key of no slot, which the readers of every release pass over.

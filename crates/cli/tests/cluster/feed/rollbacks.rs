@@ -1,0 +1,93 @@
+//! Shards go back to copies that were made after a cursor, so the cursor itself shows nothing wrong.
+
+use super::*;
+
+const SECOND: [&str; 3] = ["s1a", "s1b", "s1c"];
+
+/// The feed from `cursor` must show just these transactions, and then end with the error of a rollback.
+#[track_caller]
+fn until_it_fails(cluster: &Cluster, cursor: &str, whole: &[Value]) {
+    let (mut feed, began, mut shown) = (Lines::resume(cluster, cursor), Instant::now(), Vec::new());
+    while let Ok(line) = feed.lines.recv_timeout(TIMEOUT) {
+        let line: Value = serde_json::from_str(&line).unwrap();
+        line["cursor"].as_str().unwrap().clone_into(&mut feed.cursor);
+        shown.extend(Some(line["changes"].clone()).filter(|changes| *changes != json!([])));
+        assert!(whole.starts_with(&shown), "the feed should have ended, but shows {shown:?}");
+        assert!(began.elapsed() < TIMEOUT, "the feed goes on");
+    }
+    assert_eq!(shown, whole);
+    fails_saying(&mut from(cluster, &feed.cursor), "rolled back");
+}
+
+/// Once this returns, the key's shard has committed whatever it did to the key before.
+fn overwrite(cluster: &Cluster, key: &str) {
+    assert_eq!(cluster.ask("s0a", &[format!("SET {key} last")]), ok());
+}
+
+#[test]
+fn the_feed_ends_before_a_transaction_that_one_of_its_shards_has_lost() {
+    let cluster = Cluster::start(2);
+    let (cursor, [seat, wallet]) =
+        (Lines::start(&cluster).stop(), [0, 1].map(|shard| cluster.key(shard, "n")));
+    let write =
+        |value| assert_eq!(cluster.ask("s0a", &[format!("MSET {seat} {value} {wallet} {value}")]), ok());
+    write("kept");
+    // This one changes nothing on the second shard, which is no loss.
+    cluster.ask("s0a", &["MULTI", &format!("GET {wallet}"), &format!("SET {seat} read"), "EXEC"]);
+    cluster.roll_back_some_after(&SECOND, || (write("torn"), overwrite(&cluster, &seat)));
+    let whole = [json!([set(&seat, "kept"), set(&wallet, "kept")]), json!([set(&seat, "read")])];
+    until_it_fails(&cluster, &cursor, &whole);
+
+    let mut anew = Lines::start(&cluster);
+    write("later");
+    assert_eq!(anew.transaction(), json!([set(&seat, "later"), set(&wallet, "later")]));
+}
+
+#[test]
+fn the_feed_ends_at_a_move_that_its_source_has_lost() {
+    let cluster = Cluster::start(2);
+    let (cursor, wallet) = (Lines::start(&cluster).stop(), cluster.key(1, "n"));
+    cluster.roll_back_some_after(&SECOND, || {
+        (cluster.move_slots("8192-16383", 0), overwrite(&cluster, &wallet))
+    });
+    until_it_fails(&cluster, &cursor, &[]);
+}
+
+/// Gives the second key to a new shard, does `work`, and has the former owner go back to before that. Returns an earlier cursor too.
+fn lose_a_move_to_a_new_shard(work: impl FnOnce(&Cluster, &[String; 2])) -> (Cluster, String) {
+    let mut cluster = Cluster::start(2);
+    let (cursor, keys) = (Lines::start(&cluster).stop(), [0, 1].map(|shard| cluster.key(shard, "n")));
+    cluster.resize("add-shard");
+    cluster.roll_back_some_after(&SECOND, || {
+        cluster.move_slots("8192-16383", 2);
+        work(&cluster, &keys);
+        overwrite(&cluster, &keys[0]);
+    });
+    (cluster, cursor)
+}
+
+#[test]
+fn the_feed_ends_before_a_transaction_with_a_new_shard_whose_source_has_lost_the_move() {
+    let (cluster, cursor) = lose_a_move_to_a_new_shard(|cluster, [seat, wallet]| {
+        assert_eq!(cluster.ask("s0a", &[format!("MSET {seat} moved {wallet} moved")]), ok());
+    });
+    until_it_fails(&cluster, &cursor, &[]);
+}
+
+#[test]
+fn the_feed_ends_once_a_source_hears_of_a_move_to_a_new_shard_that_it_has_lost() {
+    let (cluster, cursor) = lose_a_move_to_a_new_shard(|cluster, [_, wallet]| overwrite(cluster, wallet));
+    let mut feed = Lines::resume(&cluster, &cursor);
+    eventually("the feed to fail", || {
+        (feed.lines.try_iter().count(), feed.process.try_wait().unwrap()).1.is_some()
+    });
+    fails_saying(&mut from(&cluster, &cursor), "rolled back");
+}
+
+/// See `journal/bugs/feed-misses-the-target-of-a-lost-move.md`.
+#[test]
+#[should_panic(expected = "the feed should have ended")]
+fn the_feed_passes_over_no_write_to_a_new_shard_whose_source_has_lost_the_move() {
+    let (cluster, cursor) = lose_a_move_to_a_new_shard(|cluster, [_, wallet]| overwrite(cluster, wallet));
+    until_it_fails(&cluster, &cursor, &[]);
+}
