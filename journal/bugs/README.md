@@ -212,6 +212,9 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A cluster port with two shares showed keys between them](heir-repeats-keys-between-its-shares.md)
 - [A node that has not heard of a removal omits that shard's keys on its cluster port](stale-heir-omits-a-removed-shards-share.md)
 - [Feeds and backups overlooked the forced recovery of a shard that got its first slots after their cursor](reader-overlooks-a-forced-target.md)
+- [A feed misses the target of a move whose source was rolled back](feed-misses-the-target-of-a-lost-move.md)
+- [After a rollback to copies made after its cursor, a feed showed halves of transactions](feed-shows-halves-after-a-rollback.md)
+- [A script's `KEYS` listed all shards at a cluster port](script-keys-ignores-the-cluster-port.md)
 
 ## Security holes
 
@@ -333,6 +336,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [The systemd unit did not wait for its volume](unit-does-not-wait-for-its-volume.md)
 - [Nobody could reach a node whose name has only IPv6 addresses](names-with-only-ipv6-never-connect.md)
 - [In an idle shard, a damaged store can wait long for its replacement](idle-peers-snapshot-is-too-old.md)
+- [A planned stop took its only peer for dead after 150 ms](slow-peer-gets-no-seal.md)
 
 ## A failed shard held up healthy ones
 
@@ -355,6 +359,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A running move said that a shard had no leader once a successor led it](move-overlooks-successors.md)
 - [A new node said that an upgrade had not been finalized](new-node-denies-the-clusters-level.md)
 - [A pipeline that a move had split locked a healthy shard's key](moved-pipeline-locks-a-healthy-key.md)
+- [A shard that had missed a move never heard of it](missed-move-is-never-heard-of.md)
 
 ## Requests never ended, or took too long
 
@@ -459,6 +464,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A script's `KEYS` failed if the matching keys had large values](scripts-keys-fails-for-large-values.md)
 - [A part whose keys are slow to read passes for lost](slow-prefetch-passes-for-a-lost-part.md)
 - [A pipelined blocking command is refused before its timeout](withdrawn-pop-is-refused-early.md)
+- [A node whose store hung kept the clients that it had refused](hung-store-keeps-its-clients.md)
 
 ## Misleading reports, and small ones
 
@@ -509,3 +515,4 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A restore that had finished was reported as failed](finished-restore-is-called-failed.md)
 - [`skein replace` panicked if its shard was removed, and a long move reported 0 bytes](replace-panics-and-move-reports-nothing.md)
 - [A deposed leader took its own attempt for the flip that was decided](deposed-leader-takes-its-attempt-for-the-flip.md)
+- [Cancelling a learner left the old server closed to clients](cancelled-learner-leaves-an-earlier-claim.md)
