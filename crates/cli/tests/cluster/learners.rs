@@ -107,19 +107,20 @@ fn under_load_leaders_are_killed_in_the_midst_of_handovers() {
 fn a_replaced_server_answers_every_write_of_clients_that_keep_coming_back() {
     let mut cluster = Cluster::start_like(two_ms_apart(), 2);
     cluster.add_learner("s0b");
-    check_that_every_write_is_answered(&mut cluster, "replace s0b");
+    check_that_every_write_is_answered(&mut cluster, &["replace s0b"]);
 }
 
 #[test]
 fn so_does_one_that_is_replaced_at_once() {
-    check_that_every_write_is_answered(&mut Cluster::start_like(two_ms_apart(), 2), "replace s0b --now");
+    check_that_every_write_is_answered(&mut Cluster::start_like(two_ms_apart(), 2), &["replace s0b --now"]);
 }
 
 pub fn two_ms_apart() -> Spec {
     Spec { delay: Some(Duration::from_millis(2)), ..Spec::default() }
 }
 
-pub fn check_that_every_write_is_answered(cluster: &mut Cluster, command: &str) {
+/// One of the `attempts` must succeed.
+pub fn check_that_every_write_is_answered(cluster: &mut Cluster, attempts: &[&str]) {
     let (key, address) = (cluster.key(1, "count"), cluster.node("s0b").client.clone());
     let (answered, is_over) = (AtomicI64::new(0), AtomicBool::new(false));
     let write = || -> std::io::Result<()> {
@@ -132,7 +133,7 @@ pub fn check_that_every_write_is_answered(cluster: &mut Cluster, command: &str) 
         }
         Ok(())
     };
-    let output = std::thread::scope(|scope| {
+    let failures = std::thread::scope(|scope| {
         for _ in 0..12 {
             scope.spawn(|| {
                 while write().is_err() && !is_over.load(Relaxed) {
@@ -140,12 +141,13 @@ pub fn check_that_every_write_is_answered(cluster: &mut Cluster, command: &str) 
                 }
             });
         }
-        let output = skein(cluster.local.dir(), command).output();
+        let outputs = attempts.iter().map(|words| skein(cluster.local.dir(), words).output().unwrap());
+        let failures = Vec::from_iter(outputs.take_while(|it| !it.status.success()).map(|it| printed(&it)));
         is_over.store(true, Relaxed);
-        output.unwrap()
+        failures
     });
     cluster.reopen();
-    assert!(output.status.success(), "{}", printed(&output));
+    assert!(failures.len() < attempts.len(), "{failures:?}");
     assert_eq!(cluster.ask("s1a", &[format!("INCRBY {key} 0")]), Reply::Integer(answered.into_inner()));
 }
 

@@ -248,6 +248,7 @@ fn a_successor_waits_while_a_peers_disk_hangs() {
 
 /// It goes on serving its clients, but takes no more blocks, so its log never has the claim.
 #[test]
+#[ignore = "on a swamped machine the two other disks stall too, so `.ci/run` runs it alone"]
 fn a_server_whose_disk_hangs_answers_every_write_before_it_is_replaced() {
     let mut cluster = Cluster::start_after(two_ms_apart(), 2, |local, scratch| {
         local.with_program(preloading("hung_disk.c", "HUNG_DISKS", scratch, scratch))
@@ -257,7 +258,8 @@ fn a_server_whose_disk_hangs_answers_every_write_before_it_is_replaced() {
     let padding = format!("SET {} {}", cluster.key(0, "pad"), "x".repeat(1 << 19));
     (0..160).for_each(|_| assert_eq!(cluster.ask("s0a", &[&padding]), ok()));
     cluster.wait_until_stalled("s0b", "has stalled");
-    check_that_every_write_is_answered(&mut cluster, "replace s0b");
+    // The command asks to be repeated if the shard, which has no disk to spare, is slow to agree.
+    check_that_every_write_is_answered(&mut cluster, &["replace s0b"; 5]);
     assert!(cluster.log("s0b").contains("closes its client ports"));
 }
 
