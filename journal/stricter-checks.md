@@ -404,6 +404,26 @@ A second model review of the race's final form adds two points. The one slowest 
 `the_audit_finds_a_false_decline_and_a_reply_that_cannot_be` failed once, in a run whose process stalled for half a second and whose clients timed out 46 times. It planted one wrong reply,
 which a client that has timed out never reads. Now each resend of that one transfer gets it too. A model review found that as strict. Sixteen staged pauses did not reproduce the failure.
 
+## A loss that a resend healed
+
+`the_audit_finds_one_transfer_that_is_lost_doubled_or_partial` failed twice in CI, after a stall of 1.5 s. Since 4b416e74 each resend of the victim is lost too.
+A model review that did not write that found it **as strict**: one transfer is struck, and no assertion changed. Without a timeout both versions do the same.
+
+One pause of 1.5 s did not fail the old test in 48 runs, since the victim must be in flight. Two that are a few milliseconds apart failed it in 17 of 72, with CI's message, and the new one in none of 72.
+
+The stall's cause is not proven. Threads were seen waiting while the kernel doubled the table of descriptors, but only for 0.1 s. A fake cluster now grows that table before any clock runs.
+
+The same pauses failed other tests, which that reviewer replaced:
+
+| Test | What a stall did | Now |
+| --- | --- | --- |
+| Those that lie about one booking | A resend healed the lie | Each resend gets it too. |
+| All of the client's that use a fake cluster | Fetching the map timed out | They ask again, after a timeout only. |
+| `shards_that_are_not_used_get_no_connection` | After 250 ms the client rightly asked other shards | It judges the first request that is quicker, and fails if none is. |
+| `scripts_that_miss_the_changes_of_fare_are_found` | No booking began after a change of fare had ended | The bookings run in turn, and a correct cluster is the control. |
+
+Longer stalls still fail some. A peer refuses every booking after 2.5 s, and a refused write stays in doubt if its link is silent for 2 s. A starved generator can miss the 10 s in which all requests must end.
+
 ## Two clocks in the second of two scripts
 
 Seed 2607 of `--lifetimes --resize` broke strict serializability, and the checker was wrong. A block's first script read the `PTTL`s of two slots of one shard, and its second those of two shards, which is an error.
@@ -510,7 +530,7 @@ Since 9d56d249 the checker of genuineness [is told](bugs/sound-lifetime-is-blame
 - It believes the delegate. But one that lies and sends the other parts breaks genuineness, and one that drops them and answers with success contradicts the reference model.
 - With the keys left as they were, `a_script_that_does_so_gets_an_error` raises the false alarm. Seed 94063567 passes with the fix.
 
-The fix itself only narrows when the error is given, and changes no message or format. It is **incomplete**: [a lifetime that the script has replaced](bugs/replaced-lifetime-is-blamed.md) is still blamed.
+The fix itself only narrows when the error is given, and changes no message or format. It is **incomplete**: [a lifetime that the script has replaced](bugs/replaced-lifetime-is-blamed.md) was still blamed, as it is now only after a replacement with a condition.
 
 ## Tests that changed from 1ccbbf34 to e69739ac
 
