@@ -16,7 +16,7 @@ pub(crate) fn plan() -> Plan {
     Plan::new(1_000, Duration::from_millis(1_500))
 }
 
-fn scripts() -> Plan {
+pub(crate) fn scripts() -> Plan {
     Plan { style: Style::Script, ..plan() }
 }
 
@@ -328,14 +328,4 @@ fn scripts_whose_requirements_are_ignored_are_found() {
     });
     assert_finds(&report, Violation::SeatSoldTwice);
     assert_finds(&report, Violation::NegativeWallet);
-}
-
-#[test]
-fn scripts_that_miss_the_changes_of_fare_are_found() {
-    // A change of fare is acknowledged, but not applied. The loading sets many fares at once.
-    let report = run(4, scripts(), |store, transaction| match &transaction.steps[..] {
-        [step] if step.op.writes() && on(step, ":fare:") => correct(&mut Store::default(), transaction),
-        _ => correct(store, transaction),
-    });
-    assert_finds(&report, Violation::StaleRead);
 }

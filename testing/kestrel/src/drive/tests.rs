@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use skein_client::fake_cluster::{FakeCluster, Response};
+use skein_client::fake_cluster::{FakeCluster, Response, Store};
 use skein_data::{Answer, Output};
 
 use super::*;
@@ -13,7 +13,7 @@ use crate::Plan;
 use crate::audit::audit;
 use crate::record::Findings;
 use crate::run::load::load;
-use crate::tests::{each, on, plan, target};
+use crate::tests::{correct, each, on, plan, scripts, target};
 use crate::threads::block_on;
 
 const SHARDS: u16 = 4;
@@ -51,6 +51,8 @@ impl Driver {
         while let Some((_, booking)) = arrivals.next() {
             if arrivals.peek().is_none() && train.is_multiple_of(TRAINS_PER_SHARD) {
                 self.change_fare(train, 1).await;
+                // What is sent in the microsecond of the acknowledgement counts as concurrent.
+                sleep(Duration::from_millis(1)).await;
             }
             self.pace(booking.due_us).await;
             self.book(train, booking).await;
@@ -58,11 +60,11 @@ impl Driver {
     }
 }
 
-fn run_in_turn(cluster: &FakeCluster, traffic: Traffic) -> Findings {
+fn run_in_turn(cluster: &FakeCluster, plan: Plan) -> Findings {
     let target = target(cluster, SHARDS.into());
     let seeds = target.remote().config.nodes().map(|(_, node)| node.client.to_string());
     let map = block_on(async { Ok(ClusterMap::fetch_as(seeds, None).await?) }).unwrap();
-    let railway = Arc::new(Railway::new(Plan { traffic, ..plan() }, SHARDS, 0).unwrap());
+    let railway = Arc::new(Railway::new(plan, SHARDS, 0).unwrap());
     load(&railway, &map, &Vec::from_iter(0..SHARDS), &|_| ()).unwrap();
     let record = LocalSet::new().block_on(&runtime().build().unwrap(), async {
         let (client, clock) = (Client::new(map.clone()), Clock::starting_in(Duration::ZERO));
@@ -86,7 +88,7 @@ fn stale_reads_are_found_on_every_kind_of_key() {
         (":stock:", Traffic::HotCounters),
     ];
     each(cases, |(kind, traffic)| {
-        let findings = run_in_turn(&stale(kind), traffic);
+        let findings = run_in_turn(&stale(kind), Plan { traffic, ..plan() });
         assert!(findings.violations.contains_key(&Violation::StaleRead), "{kind} {traffic:?}: {findings:?}");
     });
 }
@@ -94,7 +96,23 @@ fn stale_reads_are_found_on_every_kind_of_key() {
 #[test]
 fn fresh_reads_in_the_same_order_are_clean() {
     each([Traffic::Standard, Traffic::ReadHeavy, Traffic::HotCounters], |traffic| {
-        let findings = run_in_turn(&stale(":none:"), traffic);
+        let findings = run_in_turn(&stale(":none:"), Plan { traffic, ..plan() });
         assert!(findings.violations.is_empty(), "{traffic:?}: {findings:?}");
+    });
+}
+
+#[test]
+fn scripts_that_miss_the_changes_of_fare_are_found() {
+    each([false, true], |misses| {
+        // A change of fare is acknowledged, but not applied. The loading sets many fares at once.
+        let cluster =
+            FakeCluster::start(SHARDS.into(), move |_, store, transaction| match &transaction.steps[..] {
+                [step] if misses && step.op.writes() && on(step, ":fare:") => {
+                    correct(&mut Store::default(), transaction)
+                }
+                _ => correct(store, transaction),
+            });
+        let findings = run_in_turn(&cluster.unwrap(), scripts());
+        assert_eq!(findings.violations.contains_key(&Violation::StaleRead), misses, "{findings:?}");
     });
 }
