@@ -13,7 +13,7 @@ A reader turns to a shard only at the flip that gives it slots, and finds that i
 
 ## What is fixed
 
-- **The feed ends.** A shard that hears of a flip which it has lost adopts it, by a control in its log. That is now recorded like the end of a restore, which no reader passes. Only a shard that has lost commits applies one.
+- **The feed ends.** A shard that hears of a flip which it has lost adopts it, by a control in its log. At level 3 that is recorded like the end of a restore, which no reader passes. Only a shard that has lost commits applies one.
 - **It shows no half before that.** A shard without slots takes part only in moves, and in a `FLUSHALL` or a script's `KEYS`, which must name every active shard.
   So a transaction that names a shard which is not read, and leaves out an active one, shows a lost flip. If it does name the source, that lacks its receipt.
 

@@ -1,6 +1,6 @@
 # After a rollback to copies made after its cursor, a feed showed halves of transactions
 
-Status: fixed. Found by a model testing the feed.
+Status: fixed at level 3. Found by a model testing the feed.
 
 ## How it showed
 
@@ -18,13 +18,14 @@ Each change already names all shards of its transaction. Now a shard on which it
 If a named shard has resolved the timestamp with neither, or has it for a transaction of other shards, the feed ends before that line. A backup takes a new base.
 That also covers a move whose source has gone back, if the target is being read. [If it is not](feed-misses-the-target-of-a-lost-move.md), another rule stops the halves.
 
-A receipt is a change that names no block, which readers of 0.2.0 pass over. A byte at the end of a frame's head, which they do not look at, says that the frame has its receipts. None is expected up to the end of a frame without it.
-So no level is needed, and none would do: a node that restarts at level 3 records old blocks again, while another shard still has the frames that 0.2.0 wrote for them.
+Receipts are recorded once level 3 is active. A byte at the end of a frame's head says that all of the frame has them, and none is expected up to the end of a frame without it.
+The level alone would not tell: a node that restarts at level 3 records old blocks again, while another shard still has its old frames for them.
+Readers of 0.2.0 do not look at that byte, and pass over a receipt, which is a change that names no block.
 
 ## What it does not do
 
 - The cluster itself keeps the half, and so does the new base. See [lost commits](../../docs/disasters.md#lost-commits).
-- Nothing is checked in what 0.2.0 has recorded.
+- Nothing is checked in what was recorded before level 3.
 - A transaction of which only the token is left ends no feed, and shows in none.
 - If no transaction is torn, there is no error. The feed then has the history that the cluster has kept, except after such a move.
 
@@ -35,4 +36,4 @@ While somebody reads, about 25 bytes on each replica of a shard that a writing t
 ## Test
 
 On real processes, `feed::rollbacks` and `backup::following::it_adds_no_half_of_a_transaction_that_one_shard_has_lost`. All failed before.
-`merge::tests` in `skein-changes` has frames of 0.2.0 and a timestamp that is used again. Every simulated seed with a reader fails at a false alarm, and the mutant is `NoReceipts`.
+`merge::tests` in `skein-changes` has frames from before level 3, and a timestamp that is used again. Every simulated seed with a reader fails at a false alarm, and the mutant is `NoReceipts`.

@@ -12,6 +12,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// Seeds the checksum of a head. Raise it with any change to this format: older frames then count as a gap.
 const VERSION: u64 = 1;
 
+/// It ends the head of a stretch that [has its receipts](Stretch::has_receipts). Readers of 0.2.0 do not look there.
+const HAS_RECEIPTS: u8 = 1;
+
 /// The changes that a stretch of a shard's log has delivered.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
@@ -19,8 +22,6 @@ pub struct Frame {
     pub stretch: Stretch,
     /// All its changes in the order of delivery, each with its encoded size.
     pub changes: Vec<(Change, usize)>,
-    /// Its [receipts](Change::receipt) are among those. Release 0.2.0 records none.
-    pub has_receipts: bool,
 }
 
 /// What precedes a frame's changes.
@@ -30,9 +31,6 @@ pub struct Head {
     pub stretch: Stretch,
     body_bytes: u64,
     body_checksum: u64,
-    /// It follows the rest, where 0.2.0 does not look.
-    #[serde(skip)]
-    has_receipts: bool,
 }
 
 impl Head {
@@ -42,9 +40,8 @@ impl Head {
     /// What to put before `body`, which is the changes [encoded](encode) one after another.
     pub fn encode(stretch: Stretch, body: &[u8]) -> Vec<u8> {
         let mut bytes = vec![0];
-        let head =
-            Self { stretch, body_bytes: body.len() as u64, body_checksum: xxh3_64(body), has_receipts: true };
-        encode(&(head, head.has_receipts), &mut bytes);
+        encode(&Self { stretch, body_bytes: body.len() as u64, body_checksum: xxh3_64(body) }, &mut bytes);
+        bytes.extend(stretch.has_receipts.then_some(HAS_RECEIPTS));
         bytes[0] = u8::try_from(bytes.len() - 1).expect("a head has only a few numbers");
         bytes.extend(xxh3_64_with_seed(&bytes[1..], VERSION).to_le_bytes());
         bytes
@@ -56,7 +53,7 @@ impl Head {
         let (encoded, rest) = rest.split_at_checked(length.into())?;
         let is_intact = *rest.first_chunk()? == xxh3_64_with_seed(encoded, VERSION).to_le_bytes();
         let (mut head, added) = postcard::take_from_bytes::<Self>(encoded).ok().filter(|_| is_intact)?;
-        head.has_receipts = postcard::from_bytes(added).unwrap_or(false);
+        head.stretch.has_receipts = added.first() == Some(&HAS_RECEIPTS);
         Some((head, head.body_bytes.checked_add((1 + encoded.len() + size_of::<u64>()) as u64)?))
     }
 }
@@ -77,7 +74,7 @@ impl Frame {
             body = left;
         }
         *bytes = rest;
-        Some(Self { stretch: head.stretch, changes, has_receipts: head.has_receipts })
+        Some(Self { stretch: head.stretch, changes })
     }
 }
 

@@ -103,7 +103,7 @@ mod tests {
             has_slots: true,
             ..Stretch::default()
         };
-        merge.add(0, Frame { stretch, changes: (1..=end).map(change).collect(), has_receipts: true })?;
+        merge.add(0, Frame { stretch, changes: (1..=end).map(change).collect() })?;
         let mut cursors = Vec::new();
         while let Some(commit) = merge.pop()? {
             cursors.push(commit.cursor.to_string());
@@ -121,7 +121,7 @@ mod tests {
         for &(writers, resolved) in frames {
             let to = Edge { index: from.index + writers.len() as u64, highest: resolved };
             let stretch = Stretch { from, to, resolved, has_slots: true, ..Stretch::default() };
-            merge.add(1, Frame { stretch, changes: Vec::new(), has_receipts: true })?;
+            merge.add(1, Frame { stretch, changes: Vec::new() })?;
             from = to;
         }
         read(&mut merge, "aaa")

@@ -87,6 +87,8 @@ struct Applier<'a> {
     recorder: Recorder,
     /// The changes of the present job are to be recorded, under this origin.
     records: Option<OriginTag>,
+    /// So are its [traces](Delivery::trace).
+    has_receipts: bool,
     force_apply: &'a ForceApply,
     jobs: &'a mpsc::Receiver<Job>,
     /// Jobs that were taken from `jobs` in the search for a snapshot. They come first.
@@ -101,8 +103,16 @@ pub(super) fn run(
     jobs: &mpsc::Receiver<Job>,
 ) {
     store.node.state().forces_all.store(force_apply.covers_all(), Relaxed);
-    let mut applier =
-        Applier { store, writer, recorder, records: None, force_apply, jobs, deferred: VecDeque::new() };
+    let mut applier = Applier {
+        store,
+        writer,
+        recorder,
+        records: None,
+        has_receipts: false,
+        force_apply,
+        jobs,
+        deferred: VecDeque::new(),
+    };
     while let Ok(first) = jobs.recv() {
         applier.run_job(first);
         while let Some(job) = applier.deferred.pop_front().or_else(|| jobs.try_iter().next()) {
@@ -126,6 +136,7 @@ impl Applier<'_> {
         match job {
             Job::Apply(index, deliveries, stretch) => {
                 self.records = stretch.as_ref().map(|stretch| stretch.origin);
+                self.has_receipts = stretch.as_ref().is_some_and(|stretch| stretch.has_receipts);
                 self.recorder.begin(stretch.as_deref());
                 let (node, was_dirty) = (&self.store.node, self.writer.dirty_bytes() > DIRTY_BYTES);
                 node.state().transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
@@ -199,8 +210,9 @@ impl Applier<'_> {
             {
                 match &replayed {
                     Some(Ok(writes)) => {
-                        let mut change =
-                            delivery.change(part, writes, batch).or_else(|| delivery.receipt(part));
+                        let mut change = delivery
+                            .change(part, writes, batch)
+                            .or_else(|| self.has_receipts.then(|| delivery.trace(part))?);
                         if let Some(change) = change.as_mut().filter(|_| !batch.gave_up.get()) {
                             change.restores |= change.flip.is_some() && delivery.proposed.origin != origin;
                             self.recorder.add(change);

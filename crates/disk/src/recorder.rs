@@ -35,10 +35,15 @@ impl Recorder {
         Self { log, writer: None, stretch: None, body: Vec::new(), has_gap: false, may_have_frames: true }
     }
 
-    /// Comes before the changes of a stretch. Each ballot begins a new frame.
+    /// Comes before the changes of a stretch. Each ballot begins a new frame, and so do receipts.
     #[inline]
     pub fn begin(&mut self, next: Option<&Stretch>) {
-        if self.stretch.as_ref().zip(next).is_some_and(|(last, next)| last.ballot != next.ballot) {
+        if self
+            .stretch
+            .as_ref()
+            .zip(next)
+            .is_some_and(|(last, next)| (last.ballot, last.has_receipts) != (next.ballot, next.has_receipts))
+        {
             self.write();
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use skein_data::{Change, Part, Scratch, Verdict, View, Write, replay};
+use skein_data::{Change, ControlOp, Part, Scratch, Verdict, View, Write, replay};
 
 use crate::{Decision, Index, Proposed, TxnId};
 
@@ -46,11 +46,17 @@ impl Delivery {
         Some(change)
     }
 
-    /// What to record if the part has no [change](Self::change), but another part may have one.
-    pub fn receipt(&self, part: &Part) -> Option<Change> {
-        let shards = &self.proposed.destinations;
-        (shards.len() > 1 && !part.is_cross_shard_read)
-            .then(|| Change::receipt(self.decision.timestamp, shards))
+    /// What to record at level 3 if the part has no [change](Self::change): a receipt if another part may have one, or that a lost flip is adopted.
+    pub fn trace(&self, part: &Part) -> Option<Change> {
+        let (shards, Decision { timestamp, verdicts, .. }) = (&self.proposed.destinations, &*self.decision);
+        if part.control().is_some_and(|it| matches!(it.action, ControlOp::Adopt(_)))
+            && Verdict::are_applied(verdicts)
+        {
+            let mut change = Change::default();
+            (change.timestamp, change.index, change.restores) = (*timestamp, self.index, true);
+            return Some(change);
+        }
+        (shards.len() > 1 && !part.is_cross_shard_read).then(|| Change::receipt(*timestamp, shards))
     }
 
     /// Replays the part [in memory](Scratch::replay), on top of a store that may give up.

@@ -271,11 +271,7 @@ impl Merge {
     }
 
     /// Takes in a frame from any replica of the shard. One that does not follow on what the merge has is ignored.
-    pub fn add(
-        &mut self,
-        id: ShardId,
-        Frame { stretch, changes, has_receipts }: Frame,
-    ) -> Result<(), NewOrigin> {
+    pub fn add(&mut self, id: ShardId, Frame { stretch, changes }: Frame) -> Result<(), NewOrigin> {
         let Some(shard) = self.shards.get_mut(&id) else { return Ok(()) };
         if shard.last.is_some_and(|last| last.origin != stretch.origin) {
             return Err(NewOrigin);
@@ -289,7 +285,7 @@ impl Merge {
             return Ok(());
         }
         shard.note_resolver(&stretch)?;
-        if !has_receipts {
+        if !stretch.has_receipts {
             shard.receipts_above = shard.receipts_above.max(stretch.to.highest);
         }
         let Cursor { timestamp: position, member, .. } = self.cursor;

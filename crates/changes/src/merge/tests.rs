@@ -17,18 +17,13 @@ fn write(shards: &[ShardId]) -> Change {
     change
 }
 
-/// The block `index`, which resolves this counter, as this release or else 0.2.0 writes it.
+/// The block `index`, which resolves this counter, as it is written at level 3 or else before.
 fn frame(index: Index, counter: u64, change: Option<Change>, is_old: bool) -> Frame {
     let (from, to) = (Edge { index: index - 1, highest: 0 }, Edge { index, highest: counter });
     let stretch = Stretch { from, to, resolved: counter, has_slots: true, ..Stretch::default() };
-    let (mut head, mut body) = (Vec::new(), Vec::new());
+    let (stretch, mut body) = (Stretch { has_receipts: !is_old, ..stretch }, Vec::new());
     change.inspect(|change| encode(change, &mut body));
-    if is_old {
-        encode(&(stretch, body.len() as u64, xxh3_64(&body)), &mut head);
-        head = [&[head.len() as u8][..], &head, &xxh3_64_with_seed(&head, 1).to_le_bytes()].concat();
-    } else {
-        head = Head::encode(stretch, &body);
-    }
+    let head = Head::encode(stretch, &body);
     Frame::take(&mut &[head, body].concat()[..]).unwrap()
 }
 
@@ -57,7 +52,7 @@ fn a_shard_that_is_not_read_may_take_part_only_in_a_transaction_of_all_shards() 
 }
 
 #[test]
-fn no_receipt_is_expected_in_a_frame_of_the_previous_release() {
+fn no_receipt_is_expected_in_a_frame_from_before_level_3() {
     let old_up_to = |counter| read(write(&[0, 1]), [frame(1, counter, None, true), frame(2, 9, None, false)]);
     assert_eq!([4, 5].map(old_up_to), [Err(NewOrigin), Ok(vec![0])]);
 }
@@ -66,4 +61,12 @@ fn no_receipt_is_expected_in_a_frame_of_the_previous_release() {
 fn receipts_alone_are_no_commit() {
     let receipt = || Change::receipt(TIMESTAMP, &[0, 1]);
     assert_eq!(read(receipt(), [frame(1, 9, Some(receipt()), false)]), Ok(vec![]));
+}
+
+#[test]
+fn before_level_3_a_head_is_that_of_the_previous_release() {
+    let mut head = Vec::new();
+    encode(&(Stretch::default(), 0_u64, xxh3_64(&[])), &mut head);
+    let whole = [&[head.len() as u8][..], &head, &xxh3_64_with_seed(&head, 1).to_le_bytes()].concat();
+    assert_eq!(Head::encode(Stretch::default(), &[]), whole);
 }

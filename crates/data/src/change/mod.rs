@@ -129,10 +129,7 @@ impl Change {
             ..Self::default()
         };
         if let Some(Control { handover, action }) = part.control() {
-            if matches!(
-                action,
-                ControlOp::Restore { next: RestoreStage::Restored(_), .. } | ControlOp::Adopt(_)
-            ) {
+            if matches!(action, ControlOp::Restore { next: RestoreStage::Restored(_), .. }) {
                 return Verdict::are_applied(verdicts).then_some(Self { restores: true, ..change });
             }
             let flips = matches!(action, ControlOp::Flip { .. }) && Verdict::are_applied(verdicts);

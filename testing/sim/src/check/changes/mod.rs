@@ -38,9 +38,9 @@ impl Changes {
     pub fn on_delivery(&mut self, shard: ShardId, delivery: &Delivery, writes: &[Write], store: &impl View) {
         self.deliveries.entry(shard).or_default().push((delivery.index, delivery.decision.timestamp.counter));
         let (part, log) = (delivery.proposed.part.unpack(), self.logs.entry(shard).or_default());
-        match delivery.change(&part, writes, store) {
-            Some(change) => log.changes.push(change),
-            None => log.receipts.extend(delivery.receipt(&part).map(|receipt| (delivery.index, receipt))),
+        match delivery.change(&part, writes, store).or_else(|| delivery.trace(&part)) {
+            Some(receipt) if receipt.is_receipt() => log.receipts.push((delivery.index, receipt)),
+            change => log.changes.extend(change),
         }
     }
 

@@ -25,14 +25,11 @@ impl Log {
             Vec::from_iter(self.stretches.iter().filter(|it| want.is_past(it.from) && !want.is_past(it.to)));
         let last = self.stretches.iter().max_by_key(|it| (it.to.index, it.resolved))?;
         let stretch = if next.is_empty() { Stretch { from: last.to, ..*last } } else { *rng.pick(&next) };
-        let receipts = self.receipts.iter().map(|(index, receipt)| (*index, receipt));
+        let receipts =
+            self.receipts.iter().filter(|_| stretch.has_receipts).map(|(index, receipt)| (*index, receipt));
         let all = self.changes.iter().map(|change| (change.index, change)).chain(receipts);
         let changes = all.filter(|(index, _)| (stretch.from.index + 1..=stretch.to.index).contains(index));
-        Some(Frame {
-            stretch,
-            changes: changes.map(|(_, change)| (change.clone(), 1)).collect(),
-            has_receipts: true,
-        })
+        Some(Frame { stretch, changes: changes.map(|(_, change)| (change.clone(), 1)).collect() })
     }
 }
 
