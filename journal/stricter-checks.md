@@ -554,7 +554,7 @@ With 9 s, the last of 80 writes takes 4 delays in place of 2 or 3. It also does 
 A model that wrote none of these changes read them, and ran nothing. The tests of 43785e40 are left out, since 6872a996 undid them.
 
 **A weaker promise:** since 0fcf31ce, [the feed](../docs/feed.md) refuses a cursor only after a rollback "to before it". The manual of 0.2.0 promised that for any rollback.
-The new sentence matches the code, for a cursor knows no history after itself. But it is no fix. A model testing the feed went back to copies made after the cursor, and got halves of transactions without an error, once in each of two stagings.
+The new sentence matches the code, for a cursor knows no history after itself. But it is no fix. A model testing the feed went back to copies made after the cursor, and got halves of transactions without an error, once in each of two stagings. That is [fixed at level 3](bugs/feed-shows-halves-after-a-rollback.md).
 
 | Change | Verdict |
 | --- | --- |
@@ -567,3 +567,15 @@ The new sentence matches the code, for a cursor knows no history after itself. B
 | A list is checked behind 1 to 11 queued writes, in place of ahead of 12 | As strict, in more stagings. |
 | The restorations 6e484e63, 43fc64e5 and 656e13db | Each is stricter than its parent. `BLOCK 0` among the edge cases still runs only as a bulk load, and the full disks may grow by 32 MiB before both removals must have committed. |
 | The rest | They follow changed code or add cases. No mutant was removed. |
+
+## Tests that were wrong under a stall
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+| --- | --- |
+| A lie about a booking strikes each resend (7e1ce866) | As strict. One booking is still the only victim. |
+| The client's tests connect again after a timeout (08743a0a) | As strict in what they assert. Any other error still fails them, but a first connection that takes over 2 s no longer does. |
+| `shards_that_are_not_used_get_no_connection` judges the first quick request (451b0b40) | As strict. It picks that request by its time, and never by its result. |
+| Scripts that miss a change of fare run in turn (a204fe84) | Stricter by its control. The other tests assert that a finding fails the report. |
+| The hung server's replacement runs alone, and tries its command five times (552bbc95) | **Looser** about the command, which was refused once in 36 runs for an untraced reason. Every write must still be answered. |

@@ -1,6 +1,6 @@
 # In an idle shard, a damaged store could wait long for its replacement
 
-Status: fixed. A cluster test failed once, on a machine with three times as much work as cores, and the simulator then showed why.
+Status: open under light, steady writes. Otherwise fixed. A cluster test failed once, on a machine with three times as much work as cores, and the simulator then showed why.
 
 ## How it showed
 

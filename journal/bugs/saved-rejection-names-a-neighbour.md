@@ -1,6 +1,6 @@
 # A saved rejection named a neighbouring command
 
-Status: fixed, unless the client's clock is over 5 s ahead. Found by the model that fixed [the saved commits](finalize-scrambles-a-saved-answer.md).
+Status: open if the client's clock is over 5 s ahead. Otherwise fixed. Found by the model that fixed [the saved commits](finalize-scrambles-a-saved-answer.md).
 
 ## How it showed
 
