@@ -12,7 +12,9 @@ A process that stops asks its peers who could [keep its seal](../planned-reboots
 
 ## Fix
 
-The short wait only decides whether a keeper is needed. While too few peers have answered for any start to succeed, the process goes on asking for the second after which a silent majority counts as lost. No rule about who gets a seal has changed.
+The short wait only decides whether a keeper is needed. While too few peers have answered for any start to succeed, the process goes on asking for the second after which a silent majority counts as lost. The short wait then counts from the offer that was enough.
+
+The first version counted it from the question. A model testing that stalled both peers for 0.5 s, and the first to answer got the seal. A plain restart then needed that peer.
 
 A peer that is silent for longer is still taken for dead, since a stop must end.
 
@@ -22,4 +24,4 @@ A node without a willing peer stops 0.85 s later, as when a whole cluster is shu
 
 ## Test
 
-`reboots::so_it_does_if_its_only_peer_stalls_just_then` in the simulator, with a mutant.
+`reboots::so_it_does_if_its_only_peer_stalls_just_then` and `nor_does_it_leave_if_all_peers_answer_late` in the simulator, each with a mutant.

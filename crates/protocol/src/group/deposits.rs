@@ -38,8 +38,10 @@ pub(super) struct Deposits {
 enum Own {
     #[default]
     Nothing,
+    /// Since `enough_us`, those who have offered would be a majority with this replica.
     Asking {
         since_us: Option<u64>,
+        enough_us: Option<u64>,
         offers: [Option<u64>; MAX_REPLICAS],
     },
     /// It is about to stop, and no peer is to have the seal.
@@ -91,7 +93,7 @@ impl Group {
     pub fn deposit_seal(&mut self, cx: &Context) -> Poll<Option<NodeId>> {
         match self.deposits.own {
             Own::Nothing if cx.settings.rollback_tolerance > 0 => {
-                self.deposits.own = Own::Asking { since_us: None, offers: Default::default() };
+                self.deposits.own = Own::Asking { since_us: None, enough_us: None, offers: Default::default() };
                 Poll::Pending
             }
             Own::Asking { .. } | Own::Saving(_) | Own::Handing(_) => Poll::Pending,
@@ -103,13 +105,18 @@ impl Group {
     pub(super) fn tick_deposit(&mut self, cx: &mut Context) {
         match &mut self.deposits.own {
             Own::Nothing | Own::Unneeded | Own::Handed(_) => {}
-            Own::Asking { since_us, offers } => {
+            Own::Asking { since_us, enough_us, offers } => {
                 let offers =
                     Vec::from_iter((0..).zip(*offers).filter_map(|(keeper, it)| Some((keeper, it?))));
+                let asked_us = cx.now_us - *since_us.get_or_insert(cx.now_us);
                 // To take a slow peer for dead costs little, unless it is the one that could keep the seal.
                 let lacks_keeper = offers.len() + 1 < cx.settings.majority();
-                let patience_us = if lacks_keeper { KEEPER.us(cx) } else { cx.timing.election_us };
-                let has_waited = cx.now_us - *since_us.get_or_insert(cx.now_us) >= patience_us;
+                let has_waited = if lacks_keeper {
+                    asked_us >= KEEPER.us(cx)
+                } else {
+                    // Whatever has held up the first offers may hold up the others too.
+                    cx.now_us - *enough_us.get_or_insert(cx.now_us) >= cx.timing.election_us
+                };
                 if has_waited || offers.len() >= cx.settings.majority() {
                     self.choose_keeper(&offers, cx);
                 } else {

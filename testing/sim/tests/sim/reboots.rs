@@ -99,6 +99,18 @@ fn while_all_peers_are_up_the_seal_stays_on_its_machine() -> TestResult {
 }
 
 #[test]
+fn nor_does_it_leave_if_all_peers_answer_late() -> TestResult {
+    let mut shard = Shard::new(3)?;
+    shard.write("s0a")?;
+    shard.0.world.pause(B, 500 * DELAY_US);
+    shard.0.world.pause(C, 550 * DELAY_US);
+    shard.0.world.deposit_seal(A);
+    shard.run(550)?;
+    shard.stop(A)?;
+    ensure(shard.0.world.has_seal(A), "no seal")
+}
+
+#[test]
 fn the_keepers_process_may_restart_and_the_network_may_come_up_late() -> TestResult {
     on_both_disks(|mut shard| {
         shard.write("s0a")?;
