@@ -2,11 +2,11 @@
 
 use std::cell::Cell;
 
-use skein_data::{Answer, Op, Output};
-use skein_protocol::{Message, MoveOrder, Routing};
+use skein_data::{Answer, Op, Output, Step, Transaction};
+use skein_protocol::{Message, MoveOrder, Prepared, Routing};
 
 use crate::cluster::settings;
-use crate::unchecked::{UncheckedCluster, nodes};
+use crate::unchecked::{UncheckedCluster, key, nodes};
 
 fn move_slots(cluster: &mut UncheckedCluster) {
     let leader = nodes(0, "a")[0];
@@ -29,7 +29,13 @@ fn assert_shard_2_does_without_the_former_owner(mut cluster: UncheckedCluster) {
     cluster.run(3_000);
     cluster.isolated.extend(nodes(0, "abc"));
     for delegate in nodes(2, "abc") {
-        let answer = cluster.ask(delegate, &[0], Op::Get, 3_000);
+        let read = Step { position: 0, key: key(&settings(3).slots, 0), op: Op::Get };
+        let read = Prepared::new(
+            Transaction { steps: vec![read], token: None },
+            cluster.replica(delegate).slot_map(),
+        );
+        let ticket = cluster.submit(delegate, read);
+        let answer = cluster.answer(ticket, 3_000);
         assert_eq!(answer, Some(Answer::Committed(vec![(0, Output::String("sold".into()))])));
     }
 }
