@@ -36,6 +36,8 @@ At a load of 150 on 32 cores, the command was refused with "shard 0 is unavailab
 
 ## Cost
 
+A model testing this found that a stalled server which is out of reach during `--cancel` stays closed to clients until it applies the log again. It is not ready then anyway. That has no test.
+
 The old server refuses connections for its last 2 s, and from a claim on, however long its successor takes to be installed. The successor still takes over after a fixed time, so a write that takes over 1.4 s then, as when its shard is down, stays unanswered. A stop allows 2 s.
 
 What a server was told is not saved, since its disk may hang. So one that restarts forgets it, and one whose log is behind hears nothing if the command cannot reach it, or is killed just after the claim.

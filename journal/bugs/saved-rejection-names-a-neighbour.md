@@ -1,6 +1,6 @@
 # A saved rejection named a neighbouring command
 
-Status: open if the client's clock is over 5 s ahead. Otherwise fixed. Found by the model that fixed [the saved commits](finalize-scrambles-a-saved-answer.md).
+Status: open after a restore, while the level rises, or if the client's clock is over 5 s ahead. Otherwise fixed. Found by the model that fixed [the saved commits](finalize-scrambles-a-saved-answer.md).
 
 ## How it showed
 
@@ -20,6 +20,9 @@ Such a rejection names no command: `DECLINED a requirement is not met`, or an `E
 - The position fits different commands at different levels.
 
 A `SENT` that is further ahead passes for that of a later request. To doubt every token would take the number from clusters that left level 1 long ago.
+
+A model testing the fix found two more gaps. A restored cluster is founded at a higher level, though its tokens are from level 1. And a node that is still at level 1 when a `ONCE` is queued doubts nothing.
+Both have that same objection, since neither node knows when level 1 ended. An expected-failure test shows the first.
 
 ## Tests
 

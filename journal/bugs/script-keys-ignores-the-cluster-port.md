@@ -12,10 +12,14 @@ A script's run did not know its connection's port.
 
 ## Fix
 
-It sees the port's share, and the slots of its declared keys. A client routes by those, and after a move they are not in their owner's share. At a shard that is being removed it gets `CLUSTERDOWN`.
+It sees the port's share, and the slots of its declared keys. A client routes by those, and after a move they are not in their owner's share.
+The search still covers every shard.
 
-The search still covers every shard. Unlike a plain `KEYS`, it does not have leaders confirm [that the node has heard of a removal](stale-heir-omits-a-removed-shards-share.md).
+A model testing the first version found two faults in it, both around `remove-shard`:
+
+- At the leaving shard's port it raised `CLUSTERDOWN` in the script, which a token saved for good. Now the request is refused, whatever the script catches, and only if it has found a name outside its declared slots.
+- An heir that had not heard of the removal left out its new share. Now leaders [confirm its roster](stale-heir-omits-a-removed-shards-share.md), as for a plain `KEYS`.
 
 ## Test
 
-`crates/commands/tests/session/shares.rs`.
+`crates/commands/tests/session/shares.rs` has one for each.

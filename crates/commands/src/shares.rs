@@ -8,8 +8,6 @@ use std::ops::RangeInclusive;
 
 use skein_data::{Blob, ShardId, SlotMap, SlotRange, Timestamp, slot_of};
 
-use crate::error::Error;
-
 /// The slots with which `shard` was founded, wherever they are now. The first active shard also has those of the shards that have left.
 /// A map that still names one of those gets an error there.
 pub(crate) fn share(map: &SlotMap, shard: ShardId) -> Vec<RangeInclusive<u16>> {
@@ -22,20 +20,21 @@ pub(crate) fn share(map: &SlotMap, shard: ShardId) -> Vec<RangeInclusive<u16>> {
 }
 
 /// Those of `names` that a script's `KEYS` shows. A client sends a script to the owner of its `declared` keys, so it sees their slots too.
+/// `None` if that depends on the share of a shard that is leaving.
 pub(crate) fn shown_to_script(
     mut names: Vec<Blob>,
     declared: &[Blob],
     visible_shard: Option<ShardId>,
     map: &SlotMap,
-) -> Result<Vec<Blob>, Error> {
-    let Some(shard) = visible_shard else { return Ok(names) };
-    if map.roster().is_closed(shard) {
-        return Err(Error::ShardLeaves);
-    }
+) -> Option<Vec<Blob>> {
+    let Some(shard) = visible_shard else { return Some(names) };
     let (share, declared) = (share(map, shard), BTreeSet::from_iter(declared.iter().map(|key| slot_of(key))));
+    if map.roster().is_closed(shard) && names.iter().any(|name| !declared.contains(&slot_of(name))) {
+        return None;
+    }
     let is_shown = |slot| declared.contains(&slot) || share.iter().any(|slots| slots.contains(&slot));
     names.retain(|name| is_shown(slot_of(name)));
-    Ok(names)
+    Some(names)
 }
 
 /// The map for cluster-mode clients. It cannot name a shard without slots, so one that has a share borrows a slot there.

@@ -45,6 +45,8 @@ pub(super) struct Calls<'r, 'a> {
     patterns: &'r mut Patterns,
     /// A call would have gone otherwise at a higher level.
     pub lacks_level: bool,
+    /// A `KEYS` needed the share of a shard that is leaving.
+    pub lacks_share: bool,
     /// The error that has stopped the script.
     pub fatal: Option<Error>,
 }
@@ -122,6 +124,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             counts,
             patterns,
             lacks_level: false,
+            lacks_share: false,
             fatal: None,
         }
     }
@@ -159,7 +162,9 @@ impl<'r, 'a> Calls<'r, 'a> {
                 let names = self.patterns.keys(pattern(args[0])?, position, self.recorder)?;
                 let declared = &self.eval.words[..self.eval.keys];
                 let names =
-                    shown_to_script(names, declared, self.visible_shard, self.recorder.source().slots())?;
+                    shown_to_script(names, declared, self.visible_shard, self.recorder.source().slots());
+                self.lacks_share |= names.is_none();
+                let names = names.ok_or(Error::ShardLeaves)?;
                 names.iter().fold(out.array(names.len()), |out, name| out.bulk(name));
             }
             (_, _, "time") => {

@@ -81,7 +81,7 @@ impl Listings {
             Vec::from_iter(lacking.iter().take(if self.is_wary { 1 } else { usize::MAX }).cloned());
         self.has_probed &= !self.is_wary;
         self.search = (!patterns.is_empty()).then_some(Search { patterns, walk: None });
-        self.request()
+        self.request(None)
     }
 
     /// Takes the failure of any attempt, and returns whether that was of a search which the request may not need.
@@ -94,13 +94,18 @@ impl Listings {
         retries
     }
 
-    /// What must be answered before the next run.
-    pub fn request(&self) -> Option<Transaction> {
+    /// What must be answered before the next run. If the names will be cut down to a share, which rests on how many shards this
+    /// node knows to be closed, each page has its leader confirm that.
+    pub fn request(&self, closed_shards: Option<u16>) -> Option<Transaction> {
         let Search { patterns, walk } = self.search.as_ref()?;
         let watch =
             |(pattern, position): (&Blob, _)| step(position, pattern, Listing::Watch(pattern.clone()));
         let watches = || Transaction { steps: patterns.iter().zip(0..).map(watch).collect(), token: None };
-        Some(walk.clone().map_or_else(watches, Walk::request))
+        let confirming = |walk: Walk| match closed_shards {
+            Some(closed_shards) => Walk { visible: Some([0..=SLOTS - 1].into()), closed_shards, ..walk },
+            None => walk,
+        };
+        Some(walk.clone().map(confirming).map_or_else(watches, Walk::request))
     }
 
     /// Takes the answer to any attempt, and returns whether that was a part of a search.

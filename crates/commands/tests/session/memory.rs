@@ -24,6 +24,8 @@ pub struct Memory {
     pub down: BTreeSet<ShardId>,
     /// The map, once slots have moved.
     pub moved: Option<SlotMap>,
+    /// How many shards the leaders know to be closed.
+    pub closed_shards: u16,
     /// Its active level, unless that is the newest.
     pub level: Option<skein_data::Level>,
     pub doubts_level: bool,
@@ -61,6 +63,9 @@ impl Memory {
             return Err("a shard is unreachable");
         }
         if let Some(walk) = parts[0].1.walk() {
+            if walk.visible.is_some() && self.closed_shards > walk.closed_shards {
+                return Err("this node is catching up");
+            }
             let end =
                 self.slots_per_page.map_or(walk.end, |slots| skein_data::cursor_at(walk.slot() + slots));
             let walked = self.records.walk(walk, end.min(walk.end), self.window.now_ms);

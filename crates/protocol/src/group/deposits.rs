@@ -93,7 +93,8 @@ impl Group {
     pub fn deposit_seal(&mut self, cx: &Context) -> Poll<Option<NodeId>> {
         match self.deposits.own {
             Own::Nothing if cx.settings.rollback_tolerance > 0 => {
-                self.deposits.own = Own::Asking { since_us: None, enough_us: None, offers: Default::default() };
+                self.deposits.own =
+                    Own::Asking { since_us: None, enough_us: None, offers: Default::default() };
                 Poll::Pending
             }
             Own::Asking { .. } | Own::Saving(_) | Own::Handing(_) => Poll::Pending,
