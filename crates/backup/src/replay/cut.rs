@@ -6,10 +6,12 @@
 
 use std::collections::BTreeSet;
 
+use anyhow::Result;
 use skein_data::{Change, ShardId, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::archive::{Parts, is_reading};
+use crate::archive::{Chain, Parts, is_reading};
+use crate::place::Place;
 
 /// A change's time can be this much before its leader's wall clock, since the leader ignores smaller shifts between its two clocks.
 pub(super) const TIME_ERROR_MS: u64 = 2;
@@ -36,6 +38,17 @@ pub(crate) enum Cut {
 }
 
 impl Cut {
+    /// The cut, moved beyond all that the chain's base may have. Version 1 of the format, which alone has a head 0, has dated a chain's
+    /// first moment without [`TIME_ERROR_MS`].
+    pub(super) async fn beyond_base(self, place: &Place, chain: &Chain) -> Result<Self> {
+        Ok(match self {
+            Self::Until(ms) if place.has(&chain.base().head(0)).await? => {
+                Self::Until(ms.max(chain.span.from_ms + TIME_ERROR_MS))
+            }
+            _ => self,
+        })
+    }
+
     fn has(self, parts: &Parts) -> bool {
         match self {
             // A restore that is resumed names only its last transaction.

@@ -59,7 +59,7 @@ impl Replay {
 
     pub async fn new(place: &Place, chain: &Chain, cut: Cut, progress: &Progress) -> Result<Arc<Self>> {
         progress.say("Sorting the changes");
-        let pieces = chain.pieces(place).await?;
+        let (pieces, cut) = (chain.pieces(place).await?, cut.beyond_base(place, chain).await?);
         let (mut sorter, mut cutter) = (Sorter::new(&pieces)?, Cutter::new(cut));
         let segments = stream::iter(chain.segments()).map(async |name| place.get_all::<Parts>(&name).await);
         let mut segments = segments.buffered(SEGMENTS_AHEAD);

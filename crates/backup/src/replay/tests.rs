@@ -10,7 +10,7 @@ use skein_data::{
 use skein_format::PieceSource;
 
 use super::*;
-use crate::archive::RunId;
+use crate::archive::{RunId, Span};
 
 const SHARDS: ShardId = 3;
 
@@ -162,5 +162,52 @@ async fn any_pieces_and_the_changes_give_the_rows_of_a_later_moment() -> Result<
     for seed in 0..500 {
         check(seed).await?;
     }
+    Ok(())
+}
+
+/// Restores the first moment of a backup with this head. A transaction that is dated at that moment has set two keys, of which
+/// the base has the first `in_base`. Returns how many are restored.
+async fn keys_at_the_first_moment(head: u32, in_base: usize) -> Result<usize> {
+    let (mut model, run, place) = (Model::default(), RunId(1), Place::in_memory());
+    (model.clock, model.ranges[1].0) = (5_000_000, 1);
+    let (mut pieces, timestamp) = (Vec::new(), model.tick());
+    for range in in_base..TAGS.len() {
+        pieces.push(model.take_piece(range, run, &place).await?);
+    }
+    for (shard, tag) in (0..2).zip(TAGS) {
+        model.deliver(shard, &Key::data(tag), Op::Set("sold".into()), None, timestamp);
+    }
+    for range in 0..in_base {
+        pieces.insert(range, model.take_piece(range, run, &place).await?);
+    }
+    let (mut parts, mut segment) = (model.commits[&timestamp].clone(), Vec::new());
+    parts.iter_mut().for_each(|(_, change)| change.unix_ms = 5_000);
+    skein_format::encode(&parts, &mut segment);
+    let span = Span { from_ms: 5_000, to_ms: 5_000 };
+    let chain = Chain { links: vec![(run, 1)], span, last: timestamp, ..Chain::default() };
+    place.put(&run.base(), &pieces).await?;
+    place.put_encoded(&run.segment(0), segment).await?;
+    place.put(&run.head(head), &Some(&chain)).await?;
+
+    let replay = Replay::new(&place, &chain, Cut::Until(5_000), &Progress::new(|_| {}, None)).await?;
+    let mut count = 0;
+    for piece in pieces {
+        let mut rows = PieceRows::new(replay.clone(), piece);
+        while let Some(batch) = rows.next().await? {
+            count += batch.len();
+        }
+    }
+    Ok(count)
+}
+
+#[tokio::test]
+async fn the_first_moment_of_a_version_1_backup_has_whole_transactions() -> Result<()> {
+    assert_eq!(keys_at_the_first_moment(0, 1).await?, 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_first_moment_of_a_later_backup_has_nothing_that_may_have_been_sent_after_it() -> Result<()> {
+    assert_eq!(keys_at_the_first_moment(1, 0).await?, 0);
     Ok(())
 }
