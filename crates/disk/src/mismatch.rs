@@ -51,7 +51,9 @@ impl ForceApply {
     pub(crate) fn skip(&self, delivery: &Delivery, part: &Part) -> Option<Vec<Write>> {
         let Delivery { id, proposed, decision, .. } = delivery;
         self.skipped().find(|name| *name == format!("{id:?}"))?;
-        tracing::error!("skipped {}; its keys here are {}", name(delivery), list_keys(part));
+        // An earlier leader's vote for it is in no log.
+        let name = name(delivery, "may have been acknowledged, but is rejected");
+        tracing::error!("skipped {name}; its keys here are {}", list_keys(part));
         let mut applied = Applied::skipped(proposed.own_verdict(decision).clone());
         applied.settle(part, proposed.window, &decision.verdicts);
         Some(applied.writes)
@@ -75,11 +77,11 @@ impl ForceApply {
     }
 }
 
-fn name(Delivery { id, proposed, decision, .. }: &Delivery) -> String {
+fn name(Delivery { id, proposed, decision, .. }: &Delivery, if_rejected: &str) -> String {
     let ended = match Answer::of(&decision.verdicts) {
         Answer::Committed(_) => "committed",
         Answer::Batch(_) => "is a batch",
-        _ => "did not commit",
+        _ => if_rejected,
     };
     format!("transaction {id:?}, which {ended} on shards {:?}", proposed.destinations)
 }
@@ -98,7 +100,7 @@ fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
         Verdict::Batch(_) => "another result for one of its members".into(),
         Verdict::WrongGuess(_) => "another result of MSETNX".into(),
     };
-    let (name, keys) = (name(delivery), list_keys(part));
+    let (name, keys) = (name(delivery, "did not commit"), list_keys(part));
     format!("this shard voted yes on {name}, but this replica's data gives {found}; its keys here are {keys}")
 }
 

@@ -297,5 +297,7 @@ fn an_open_transaction_that_panics_at_each_leader_is_voted_down() {
             drop((!is_skipped()).then(|| cluster.connect(&leader.id).pipeline(&block)));
         }
     });
+    // No replica can know that an earlier leader had not voted for it.
+    assert!(SHARD_0.iter().all(|id| !cluster.log(id).contains("which did not commit")));
     sales.check();
 }

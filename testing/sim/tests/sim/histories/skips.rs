@@ -5,7 +5,7 @@ use std::cell::Cell;
 use skein_data::{Answer, Key, Op, Rejection, Step, StepError, Token, TokenUse, Transaction};
 use skein_protocol::{Message, Prepared, Request, TxnId};
 
-use super::A;
+use super::{A, B, C, WITNESS};
 use crate::cluster::settings;
 use crate::unchecked::{UncheckedCluster, key, nodes};
 
@@ -68,4 +68,36 @@ fn a_batch_is_not_sent_again_under_another_id_and_its_tokens_say_so() {
     let (mut cluster, _) = skip(prepare(Transaction::batch([&sale(), &once])));
     let resend = cluster.submit(A, prepare(once));
     assert_eq!(cluster.answer(resend, 3_000), Some(REJECTED));
+}
+
+/// A sale on shards 0 and 1 is acknowledged, and its delegate and both leaders are lost before any follower has the delivery.
+/// Returns whether shard 1 has it afterwards.
+fn outlives_its_leaders(is_skipped: bool) -> bool {
+    let (mut cluster, delegate) = (UncheckedCluster::new(settings(3)), nodes(2, "b")[0]);
+    cluster.loses = |message| {
+        if let Message::Request(Request::Part { id, .. }) = message {
+            SENT.set(Some(*id));
+        }
+        false
+    };
+    assert!(cluster.set(delegate, &[0, 1], "sold", 1_000));
+    cluster.isolated.extend([delegate, A, nodes(1, "a")[0]]);
+    let id = format!("{:?}", SENT.take().expect("it was sent"));
+    if is_skipped {
+        [B, C].into_iter().for_each(|node| cluster.replica(node).skip(vec![id.clone()]));
+    }
+    cluster.run(3_000);
+    cluster.reads(WITNESS, "sold").expect("shard 1 serves")
+}
+
+#[test]
+fn an_acknowledged_one_that_is_not_skipped_outlives_its_leaders() {
+    assert!(outlives_its_leaders(false));
+}
+
+/// See `journal/bugs/skip-rejects-an-acknowledged-commit.md`.
+#[test]
+#[should_panic(expected = "the other shard has lost its write")]
+fn an_acknowledged_one_loses_its_writes_only_on_the_shard_that_skips_it() {
+    assert!(outlives_its_leaders(true), "the other shard has lost its write");
 }
