@@ -45,6 +45,22 @@ fn keys_that_exist_are_compared_and_then_named_kept_or_replaced() {
     assert_has(cluster.connect("s0a"), &source);
 }
 
+/// See `journal/bugs/import-takes-its-own-keys-for-others.md`.
+#[test]
+#[should_panic(expected = "another value or lifetime exists already")]
+fn an_import_can_be_run_again_after_an_outage_has_lengthened_its_lifetimes() {
+    let cluster = Cluster::start(1);
+    let line =
+        |key| format!(r#"{{"key":"{key}","type":"string","value":"ann","expires_at_ms":4102444800000}}"#);
+    succeeds(&mut import(&cluster, file(&cluster, line("first"))));
+    cluster.local.stop().unwrap();
+    // Without its note a node cannot tell for how long it was down, as after a reboot.
+    cluster.ids().iter().for_each(|id| _ = fs::remove_file(cluster.local.data_dir(id).join("time.note")));
+    std::thread::sleep(Duration::from_secs(4));
+    cluster.local.start().unwrap();
+    succeeds(&mut import(&cluster, file(&cluster, ["first", "second"].map(line).join("\n"))));
+}
+
 #[test]
 fn keys_and_elements_of_the_largest_sizes_are_imported() {
     const LARGEST: &str = "local key, most = string.rep('k', 4095), string.rep('v', 1048574)
