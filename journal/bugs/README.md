@@ -86,6 +86,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A replica that lagged behind a restore installed the snapshot of an abandoned folder](lagging-replica-installs-abandoned-snapshot.md)
 - [A copy of the operator's folder started a cluster a second time](old-marker-bootstraps-empty-disks-again.md)
 - [A sound shard lost a move's rows or writes if it missed the forced shard's news](forced-shards-news-of-a-flip-is-lost.md)
+- [`skip:` can reject an acknowledged commit on all its shards](skip-rejects-an-acknowledged-commit.md)
 
 ## Files were destroyed
 
@@ -215,6 +216,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A feed misses the target of a move whose source was rolled back](feed-misses-the-target-of-a-lost-move.md)
 - [After a rollback to copies made after its cursor, a feed showed halves of transactions](feed-shows-halves-after-a-rollback.md)
 - [A script's `KEYS` listed all shards at a cluster port](script-keys-ignores-the-cluster-port.md)
+- [`restore --until` could restore half a transaction from a backup of 0.2.0](until-halves-a-transaction-of-an-old-backup.md)
 
 ## Security holes
 
@@ -516,3 +518,4 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [`skein replace` panicked if its shard was removed, and a long move reported 0 bytes](replace-panics-and-move-reports-nothing.md)
 - [A deposed leader took its own attempt for the flip that was decided](deposed-leader-takes-its-attempt-for-the-flip.md)
 - [Cancelling a learner left the old server closed to clients](cancelled-learner-leaves-an-earlier-claim.md)
+- [After a reboot, an import takes its own keys for somebody else's](import-takes-its-own-keys-for-others.md)
