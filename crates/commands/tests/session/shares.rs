@@ -30,7 +30,7 @@ fn while_its_ports_shard_leaves_it_is_refused_and_its_token_saves_nothing() {
     port.show_only_shard(1);
     for call in ["call", "pcall"] {
         let script = format!("EVAL return(#redis.{call}([[KEYS]],[[*]]))");
-        let block = format!("MULTI\r\nONCE {call}\r\n{script} 0\r\nEXEC");
+        let block = format!("MULTI\r\nONCE {call} SENT 0\r\n{script} 0\r\nEXEC");
         let refused = ask(memory, port, &block);
         assert!(refused.contains("-REFUSED this node's shard is being removed"), "{refused}");
         let resent = ask(memory, &mut Session::new(3), &block);
