@@ -212,7 +212,8 @@ impl Group {
 
     fn act_as_keeper(&mut self, from: NodeId, step: Custody, cx: &mut Context) -> Option<Custody> {
         let stays = self.incarnation.is_some() && !self.is_outside_group(cx) && !self.handover.is_stopping;
-        let is_willing = stays && !self.condition(cx).log_hangs(cx);
+        // One that drains is about to be turned away for good, and the seal with it.
+        let is_willing = stays && !self.handover.is_draining && !self.condition(cx).log_hangs(cx);
         let kept = &mut self.deposits.kept[usize::from(from.replica)];
         let valid = *kept.ticket.get_or_insert(self.boot_id);
         let mut use_ticket = |deposit: Deposit, is_handed: bool| {
