@@ -217,6 +217,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [After a rollback to copies made after its cursor, a feed showed halves of transactions](feed-shows-halves-after-a-rollback.md)
 - [A script's `KEYS` listed all shards at a cluster port](script-keys-ignores-the-cluster-port.md)
 - [`restore --until` could restore half a transaction from a backup of 0.2.0](until-halves-a-transaction-of-an-old-backup.md)
+- [A `WATCH` can fail although its key has not changed](watch-fails-without-a-change.md)
 
 ## Security holes
 
@@ -339,6 +340,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Nobody could reach a node whose name has only IPv6 addresses](names-with-only-ipv6-never-connect.md)
 - [In an idle shard, a damaged store can wait long for its replacement](idle-peers-snapshot-is-too-old.md)
 - [A planned stop took its only peer for dead after 150 ms](slow-peer-gets-no-seal.md)
+- [A seal was left with a server that was being replaced](seal-is-left-with-a-replaced-server.md)
 
 ## A failed shard held up healthy ones
 

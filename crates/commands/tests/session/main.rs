@@ -5,6 +5,7 @@ mod catching_up;
 mod channels;
 mod fetching;
 mod guesses;
+mod idle_writes;
 mod levels;
 mod listings;
 mod long_watches;

@@ -129,6 +129,16 @@ fn a_deletion_is_a_change_although_the_watch_names_a_later_one() {
     }
 }
 
+/// The slot moves after the watch. Its new owner has been idle, and so still has a record that the former has forgotten.
+#[test]
+#[should_panic(expected = "Conflict")]
+fn a_deletion_from_long_before_the_watch_is_no_change_at_a_new_owner() {
+    let [mut source, mut target] = [(); 2].map(|()| Database::default());
+    [&mut source, &mut target].into_iter().for_each(|shard| shard.run_each("a", [set(1), Op::Delete]));
+    source.window.period = KEPT_PERIODS + 2;
+    assert_eq!(target.run(source.watch()), PASSES);
+}
+
 proptest! {
     #[test]
     fn a_guard_fails_if_the_key_was_ever_different(
