@@ -51,10 +51,29 @@ fn a_shard_that_is_not_read_may_take_part_only_in_a_transaction_of_all_shards() 
     assert_eq!(read(write(&[0, 2]), [frame(1, 9, None, false)]), Err(NewOrigin));
 }
 
+/// Shard 1 has lost its move to shard 2, and goes on serving its other slots. Nothing in a change tells this write from a transaction of all shards.
+/// See `journal/bugs/feed-misses-the-target-of-a-lost-move.md`.
+#[test]
+#[should_panic(expected = "it came out without the target's part")]
+fn a_write_to_every_shard_does_not_come_out_without_the_target_of_a_lost_move() {
+    let part = || write(&[0, 1, 2]);
+    let shards = read(part(), [frame(1, 9, Some(part()), false)]);
+    assert_ne!(shards, Ok(vec![0, 1]), "it came out without the target's part");
+}
+
 #[test]
 fn no_receipt_is_expected_in_a_frame_from_before_level_3() {
     let old_up_to = |counter| read(write(&[0, 1]), [frame(1, counter, None, true), frame(2, 9, None, false)]);
     assert_eq!([4, 5].map(old_up_to), [Err(NewOrigin), Ok(vec![0])]);
+}
+
+/// The write was made at level 3, which its change does not say. Shard 1 has gone back to level 2, and logs a block before it learns the level again.
+/// See `journal/bugs/feed-shows-halves-after-a-rollback.md`.
+#[test]
+#[should_panic(expected = "half of it came out")]
+fn a_transaction_does_not_come_out_if_a_shard_has_lost_it_together_with_level_3() {
+    let frames = [frame(1, 2, None, true), frame(2, 8, None, true), frame(3, 9, None, false)];
+    assert_ne!(read(write(&[0, 1]), frames), Ok(vec![0]), "half of it came out");
 }
 
 #[test]
