@@ -100,6 +100,20 @@ fn a_saved_rejection_that_fits_two_commands_names_neither() {
     }
 }
 
+/// A restored cluster is founded above level 1, but may have tokens from it. See `journal/bugs/saved-rejection-names-a-neighbour.md`.
+#[test]
+#[should_panic(expected = "it names a requirement that was met")]
+fn a_saved_rejection_names_no_neighbour_if_the_node_does_not_know_when_level_1_ended() {
+    let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+    let block = "MULTI; ONCE t SENT 0; XINFO GROUPS s; REQUIRE s EXISTS; REQUIRE s ABSENT; EXEC";
+    let first = ask(memory, session, Level::FIRST, &format!("{KEYS}; {block}"));
+    assert!(first.starts_with("-DECLINED 3 "), "{first}");
+    memory.left_first_level_ms = None;
+    let again = ask(memory, session, Level::NEWEST, block);
+    assert!(again.starts_with("-DECLINED"), "{again}");
+    assert!(!again.starts_with("-DECLINED 2 "), "it names a requirement that was met: {again}");
+}
+
 /// Version 0.2.0 runs such a block. Here the level goes back before `EXEC`, which would else be refused.
 #[test]
 fn an_answer_is_read_right_if_the_level_rose_while_its_block_was_queued() {
