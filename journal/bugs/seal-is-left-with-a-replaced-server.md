@@ -12,7 +12,9 @@ The second node to stop had no replica to spare, and [left its seal](../planned-
 
 ## Fix
 
-A server that drains offers to keep no seal. The other node then chooses another peer, or keeps its own.
+A node that stops picks no keeper whose place an operator has claimed, by its own log. It chooses another peer, or keeps its seal.
+
+At first the draining server made no offer. A model testing that showed that it then passed for dead, so a node gave its seal away although all peers were up.
 
 A server that begins to drain after it has taken a seal still takes that with it. `skein replace` does not begin while a peer is down, unless it is forced.
 
@@ -22,4 +24,4 @@ If the only live peer drains, a planned reboot needs an operator.
 
 ## Test
 
-`claims::a_draining_server_is_given_no_seal` in the simulator, with a mutant.
+`claims::a_draining_server_is_given_no_seal_but_counts_as_up` in the simulator, with a mutant.

@@ -152,7 +152,10 @@ impl Group {
         let is_useful = offers.len() + 1 == cx.settings.majority() && self.sealing == Sealing::Sealed;
         // A snapshot would need another save after the last.
         let can_finish = !self.awaiting_snapshot && !self.condition(cx).log_hangs(cx);
-        self.deposits.own = match offers.first().filter(|_| is_useful && can_finish) {
+        // A server that is being replaced would take the seal with it.
+        let keeper =
+            offers.iter().find(|(replica, _)| !self.is_being_replaced(NodeId { replica: *replica, ..cx.me }));
+        self.deposits.own = match keeper.filter(|_| is_useful && can_finish) {
             None => Own::Unneeded,
             Some(&(keeper, ticket)) => {
                 // One that has resumed may still be recovering, and must not pass for a follower.
@@ -212,8 +215,7 @@ impl Group {
 
     fn act_as_keeper(&mut self, from: NodeId, step: Custody, cx: &mut Context) -> Option<Custody> {
         let stays = self.incarnation.is_some() && !self.is_outside_group(cx) && !self.handover.is_stopping;
-        // One that drains is about to be turned away for good, and the seal with it.
-        let is_willing = stays && !self.handover.is_draining && !self.condition(cx).log_hangs(cx);
+        let is_willing = stays && !self.condition(cx).log_hangs(cx);
         let kept = &mut self.deposits.kept[usize::from(from.replica)];
         let valid = *kept.ticket.get_or_insert(self.boot_id);
         let mut use_ticket = |deposit: Deposit, is_handed: bool| {

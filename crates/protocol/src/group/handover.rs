@@ -64,6 +64,8 @@ struct Claims {
     version: u32,
     /// An operator has claimed its place for a later server.
     wants_drain: bool,
+    /// The replica that an operator has claimed, and its successor's generation.
+    claimed: Option<(u8, Generation)>,
 }
 
 impl Claims {
@@ -72,7 +74,11 @@ impl Claims {
         let claim = succession.claim.as_ref().filter(|it| !it.is_of_healer);
         let wants_drain =
             claim.is_some_and(|it| it.replica == cx.me.replica && it.generation > cx.settings.generation);
-        Self { version: succession.version, wants_drain }
+        Self {
+            version: succession.version,
+            wants_drain,
+            claimed: claim.map(|it| (it.replica, it.generation)),
+        }
     }
 }
 
@@ -169,6 +175,13 @@ impl Group {
     /// Takes in the claims of its own log.
     pub fn apply_claims(&mut self, succession: &Succession, cx: &Context) {
         self.handover.logged_claims = Claims::new(succession, cx);
+    }
+
+    /// Whether, by its own log, an operator has claimed the place of the peer's present server.
+    pub(super) fn is_being_replaced(&self, peer: NodeId) -> bool {
+        self.handover.logged_claims.claimed.is_some_and(|(replica, generation)| {
+            replica == peer.replica && generation > self.hard.epochs.of(peer).generation
+        })
     }
 
     /// Takes in claims that another replica has applied.

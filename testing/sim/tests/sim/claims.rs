@@ -93,14 +93,17 @@ fn a_server_that_misses_the_log_drains_by_the_latest_claims_that_it_knows() -> T
 }
 
 #[test]
-fn a_draining_server_is_given_no_seal() -> TestResult {
-    let (mut shard, stopping) = (Shard::new(3)?, node("s0b")?);
-    send(&mut shard.0, "s0a", &operators_claim(), 500)?;
-    ensure(is_draining(&shard.0, "s0a")?, "it in service")?;
-    shard.kill("s0c")?;
-    shard.0.world.deposit_seal(stopping);
-    shard.run(1_500)?;
-    ensure(shard.0.world.has_seal(stopping), "no seal")
+fn a_draining_server_is_given_no_seal_but_counts_as_up() -> TestResult {
+    for dead in [Some("s0c"), None] {
+        let (mut shard, stopping) = (Shard::new(3)?, node("s0b")?);
+        send(&mut shard.0, "s0a", &operators_claim(), 500)?;
+        ensure(is_draining(&shard.0, "s0a")?, "it in service")?;
+        dead.into_iter().try_for_each(|name| shard.kill(name))?;
+        shard.0.world.deposit_seal(stopping);
+        shard.run(1_500)?;
+        ensure(shard.0.world.has_seal(stopping), ("no seal", dead))?;
+    }
+    Ok(())
 }
 
 /// Only the old server has the write, once the leader has died.
