@@ -17,8 +17,9 @@ The search still covers every shard.
 
 A model testing the first version found two faults in it, both around `remove-shard`:
 
-- At the leaving shard's port it raised `CLUSTERDOWN` in the script, which a token saved for good. Now the request is refused, whatever the script catches, and only if it has found a name outside its declared slots.
-- An heir that had not heard of the removal left out its new share. Now leaders [confirm its roster](stale-heir-omits-a-removed-shards-share.md), as for a plain `KEYS`.
+- At the leaving shard's port it raised `CLUSTERDOWN` in the script, which a token saved for good. Now the whole request gets that error unsaved, whatever the script catches, and only if it has found a name outside its declared slots.
+  A `REFUSED` was tried in between, but libraries fetch no new map on that.
+- An heir that had not heard of the removal left out its new share. Now leaders [confirm its roster](stale-heir-omits-a-removed-shards-share.md), as for a plain `KEYS`. So each removal also refuses about one such script, as it does a plain one.
 
 ## Test
 

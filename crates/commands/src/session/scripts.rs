@@ -214,9 +214,7 @@ impl Scripts {
                     return Some((id, Need::Request(Request::Run(attempt))));
                 }
                 Next::Answer(answer) => Need::Reply(Ok(answer)),
-                Next::GiveUp if execution.lacks_share => Need::Reply(Err(Error::Refused(
-                    "this node's shard is being removed; fetch the slot map again".into(),
-                ))),
+                Next::GiveUp if execution.lacks_share => Need::Reply(Err(Error::ShardLeaves)),
                 Next::GiveUp if execution.doubts_level => Need::Reply(Err(Error::level_is_unknown())),
                 Next::GiveUp => {
                     Need::Reply(Err(Error::Refused("the keys that it reads keep changing".into())))

@@ -32,7 +32,7 @@ fn while_its_ports_shard_leaves_it_is_refused_and_its_token_saves_nothing() {
         let script = format!("EVAL return(#redis.{call}([[KEYS]],[[*]]))");
         let block = format!("MULTI\r\nONCE {call} SENT 0\r\n{script} 0\r\nEXEC");
         let refused = ask(memory, port, &block);
-        assert!(refused.contains("-REFUSED this node's shard is being removed"), "{refused}");
+        assert!(refused.contains("-CLUSTERDOWN this node's shard is being removed"), "{refused}");
         let resent = ask(memory, &mut Session::new(3), &block);
         assert!(resent.trim_end().ends_with(":3"), "{resent}");
         assert_eq!(ask(memory, port, &format!("{script} 3 a b c")).trim_end(), ":3");
