@@ -279,6 +279,10 @@ fn a_waiter_whose_node_has_missed_a_move_is_sent_on() -> TestResult {
     let mut stage = Stage::new()?;
     let worker = stage.send("s2b", "BLPOP b 0")?;
     stage.deafen_shard(2, 5_000_000);
+    // Its neighbours would repeat the news.
+    for neighbour in ["s0b", "s1b", "s2a", "s2c"] {
+        stage.cluster.world.cut(node(neighbour)?, node("s2b")?, 20_000_000);
+    }
     stage.move_key()?;
     stage.run(7_000)?;
     stage.push_reaches(worker, 0)
