@@ -521,3 +521,4 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A deposed leader took its own attempt for the flip that was decided](deposed-leader-takes-its-attempt-for-the-flip.md)
 - [Cancelling a learner left the old server closed to clients](cancelled-learner-leaves-an-earlier-claim.md)
 - [After a reboot, an import takes its own keys for somebody else's](import-takes-its-own-keys-for-others.md)
+- [The checker of durability counts a superseded twin's disk](checker-counts-a-superseded-twin.md)
