@@ -22,4 +22,4 @@ Once slots have moved, each neighbour of a node that is down tries to send it on
 
 ## Test
 
-`missed_moves` in the simulator, with three mutants. The reminders let the mutant `WaitersStayAtTheFormerOwner` survive, so its test now also cuts the waiter's node off from its neighbours.
+`missed_moves` in the simulator, with three mutants. The reminders let the mutant `WaitersStayAtTheFormerOwner` survive, so its test now also cuts the gossip's links to the waiter's shard.

@@ -279,9 +279,9 @@ fn a_waiter_whose_node_has_missed_a_move_is_sent_on() -> TestResult {
     let mut stage = Stage::new()?;
     let worker = stage.send("s2b", "BLPOP b 0")?;
     stage.deafen_shard(2, 5_000_000);
-    // Its neighbours would repeat the news.
-    for neighbour in ["s0b", "s1b", "s2a", "s2c"] {
-        stage.cluster.world.cut(node(neighbour)?, node("s2b")?, 20_000_000);
+    // Its neighbours in the gossip would repeat the news.
+    for (shard, replica) in [0, 1].into_iter().flat_map(|shard| (0..3).map(move |replica| (shard, replica))) {
+        stage.cluster.world.cut(NodeId { shard, replica }, NodeId { shard: 2, replica }, 20_000_000);
     }
     stage.move_key()?;
     stage.run(7_000)?;
