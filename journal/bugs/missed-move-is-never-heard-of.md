@@ -8,7 +8,7 @@ Shard 2 was down or cut off while a slot moved from shard 0 to shard 1. Long aft
 
 ## Cause
 
-The gossip sent the news of a move once. Only the former owner corrected a node that had missed it, and only when a request needed that slot. A node does not save the moves between other shards, so a restart of its whole shard did the same.
+The gossip sent the news of a move once. Only the former owner corrected a node that had missed it, and only when a request needed that slot. A shard that restarts before it has logged the news is in the same state.
 
 ## Fix
 

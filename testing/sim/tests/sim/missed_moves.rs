@@ -52,8 +52,11 @@ fn a_shard_that_was_cut_off_hears_of_a_move() {
 #[test]
 fn a_shard_that_has_restarted_hears_of_a_move_again() {
     let mut cluster = UncheckedCluster::new(settings(3));
+    cluster.run(1_000);
+    // It has heard of the move, but loses that before it is in its log.
+    let disks = Vec::from_iter(nodes(2, "abc").into_iter().map(|node| (node, cluster.disk(node))));
     move_slots(&mut cluster);
-    nodes(2, "abc").into_iter().for_each(|node| cluster.restart(node));
+    disks.into_iter().for_each(|(node, disk)| cluster.start_on(node, disk));
     lose_the_links_of_shard_2(&mut cluster);
     assert_shard_2_does_without_the_former_owner(cluster);
 }

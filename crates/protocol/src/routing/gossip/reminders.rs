@@ -22,7 +22,7 @@ impl Reminders {
         self.heard.insert(from, map.clone());
     }
 
-    /// The peer may have restarted, and a node does not save the moves between other shards.
+    /// The peer may have restarted before its shard had logged the news.
     pub fn forget(&mut self, peer: NodeId, cx: &Context) {
         if self.heard.remove(&peer).is_some_and(|map| !map.moved.is_empty()) {
             self.schedule(cx);
