@@ -45,3 +45,14 @@ By the same method, every run committed 57,559 a second, with a clean audit and 
 | a588a7b8 | 252, 252, 254 | 13.4, 13.0, 13.3 | 22.7, 20.2, 20.9 |
 
 The median CPU is 2.0% higher, but within the range of 0.2.0, so these runs cannot tell that from noise. The step with the `SET`s gave no figure, so those of fb9ee42f are the latest.
+
+## From a94603e8 to 6846ef50
+
+By the same method, every run committed 57,559 a second, with a clean audit and no election.
+
+| Build | Servers' CPU for a booking, µs | Median, ms | Cross-shard p99, ms |
+| --- | --- | --- | --- |
+| 0.2.0 | 264, 256, 246 | 14.2, 13.9, 14.9 | 25.2, 22.2, 24.5 |
+| 6846ef50 | 259, 259, 260 | 14.2, 14.2, 14.0 | 23.4, 23.0, 33.1 |
+
+The median CPU is 1.2% higher, and within the range of 0.2.0. The last run had one stall of 200 ms, which was not traced. Nobody read changes, so [receipts](bugs/feed-shows-halves-after-a-rollback.md) are not in these figures.
