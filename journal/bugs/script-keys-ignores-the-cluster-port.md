@@ -21,6 +21,10 @@ A model testing the first version found two faults in it, both around `remove-sh
   A `REFUSED` was tried in between, but libraries fetch no new map on that.
 - An heir that had not heard of the removal left out its new share. Now leaders [confirm its roster](stale-heir-omits-a-removed-shards-share.md), as for a plain `KEYS`. So each removal also refuses about one such script, as it does a plain one.
 
+## Cost
+
+At a cluster port, the script no longer sees a tag that is neither in the share nor among its declared keys. Bookings do no further work.
+
 ## Test
 
 `crates/commands/tests/session/shares.rs` has one for each.
