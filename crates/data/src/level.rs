@@ -18,8 +18,10 @@ impl Level {
     pub const GROUPS: Self = Self(2);
     /// The corrections that nodes of 0.2.0 would not understand, or would not repeat.
     pub const THIRD: Self = Self(3);
+    /// Numbered databases, and all else that nodes of 0.3.0 would not understand, or would not repeat.
+    pub const DATABASES: Self = Self(4);
     /// The highest that this release can read.
-    pub const NEWEST: Self = Self::THIRD;
+    pub const NEWEST: Self = Self::DATABASES;
 
     /// Whether it is [`FIRST`](Self::FIRST).
     pub fn is_first(&self) -> bool {
