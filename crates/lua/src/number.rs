@@ -15,6 +15,16 @@ pub fn truncate_unsigned(number: f64) -> u64 {
     }
 }
 
+/// Appends `number` as an argument of a command, and returns the steps that this took. As in Redis 8, a whole number up to 2^62
+/// is written as an integer, so `-0` and `1e17` can be added to a counter.
+pub fn write_argument(out: &mut Vec<u8>, number: f64) -> u64 {
+    if number.fract() != 0.0 || number.abs() > (1_u64 << 62) as f64 {
+        return write_general(out, number, 17);
+    }
+    out.extend_from_slice(itoa::Buffer::new().format(number as i64).as_bytes());
+    2
+}
+
 /// Appends `number` as `%.{digits}g` prints it, and returns the steps that this took.
 pub fn write_general(out: &mut Vec<u8>, number: f64, digits: usize) -> u64 {
     let integer = number as i64;

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use super::support::Library;
 use crate::Stop;
 use crate::meter::{Abort, steps_for_bytes};
-use crate::number::write_general;
+use crate::number::write_argument;
 use crate::resp::{push_reply, push_tagged};
 use crate::run_state::Buffers;
 use crate::vm::Function::Native;
@@ -82,7 +82,7 @@ fn command(stack: &mut Stack) -> Result<bool> {
                 words.push(word);
             }
             Value::Number(number) => {
-                stack.charge(write_general(numbers, number, 17))?;
+                stack.charge(write_argument(numbers, number))?;
                 numbers.push(b' ');
                 number_positions.push(words.len());
                 words.push(b"");

@@ -38,6 +38,21 @@ fn a_run_is_the_same_whatever_ran_before_and_on_any_thread() {
     assert_eq!(std::thread::spawn(observe).join().unwrap(), first);
 }
 
+/// Redis 7.0 differs, so these are the arguments of Redis 8.8.
+#[test]
+fn a_whole_number_is_passed_to_a_command_as_an_integer() {
+    struct Echo;
+    impl Host for Echo {
+        fn call(&mut self, words: &[&[u8]], _: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
+            reply.extend([b"+", &words.join(&b' ')[..], b"\r\n"].concat());
+            Ok(())
+        }
+    }
+    let source = "local fare = '0' return redis.call(-fare, 1e17, -2^62, 1e19, -0.5, -1/0)";
+    let reply = run_on(&mut Echo, source, &[], &mut { SMALL }).unwrap();
+    assert_eq!(reply, b"+0 100000000000000000 -4611686018427387904 1e+19 -0.5 -inf\r\n");
+}
+
 #[test]
 fn the_steps_that_a_run_used_are_exactly_enough() {
     let source = "local n = 0 for i = 1, 500 do n = n + #redis.call('PING').ok end return n";
