@@ -29,6 +29,9 @@ pub fn family_of(name: &[u8]) -> &[u8] {
 /// A walk that has found this much of names ends, however few they are.
 const ENOUGH_NAME_BYTES: usize = 1 << 20;
 
+/// A leg may find this many names, however few are wanted.
+pub const SHORTEST_LEG: u32 = 1 << 10;
+
 /// The first cursor in `slot`, or with [`SLOTS`] the end of all walks.
 pub const fn cursor_at(slot: u16) -> u64 {
     (slot as u64) << CURSOR_BITS_IN_SLOT
@@ -120,13 +123,21 @@ impl Walk {
         !names.is_empty() && self.pattern.as_deref().map(Glob::new).is_none_or(matches)
     }
 
-    /// The rest of the walk after this result, or `None` if it is complete.
+    /// The rest of the walk after the result of all its legs so far, or `None` if it is complete.
     pub fn after(&self, walked: &WalkResult) -> Option<Self> {
-        let has_enough = self.names_wanted.is_some_and(|wanted| walked.count >= wanted.into())
+        let left = |wanted: u32| u64::from(wanted).saturating_sub(walked.count) as u32;
+        let names_wanted = self.names_wanted.map(left);
+        // A long page ends rather than risk too many names. A short one goes on, so that one call lists a small database.
+        let least_left = if walked.count < SHORTEST_LEG.into() { 1 } else { SHORTEST_LEG };
+        let has_enough = names_wanted.is_some_and(|left| left < least_left)
             || walked.keys.iter().map(|(name, _)| name.len()).sum::<usize>() >= ENOUGH_NAME_BYTES
             // A leg stops inside a slot once it has read its fill, which may all have been deleted keys.
             || (self.names_wanted.is_some() && self.source == KeySource::Store && !walked.next.is_multiple_of(cursor_at(1)));
-        (walked.next < self.end && !has_enough).then_some(Self { cursor: walked.next, ..self.clone() })
+        (walked.next < self.end && !has_enough).then_some(Self {
+            cursor: walked.next,
+            names_wanted,
+            ..self.clone()
+        })
     }
 }
 

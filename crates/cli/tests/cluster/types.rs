@@ -176,6 +176,23 @@ fn keys_dbsize_and_randomkey_see_a_key_that_moves_between_shards_exactly_once() 
     assert_eq!(cluster.ask("s1b", &["DBSIZE"]), Reply::Integer(1));
 }
 
+/// Its keys must fit into one `MGET` or `DEL`.
+#[test]
+fn a_page_of_a_scan_that_passes_from_shard_to_shard_is_no_larger() {
+    let cluster = Cluster::start(2);
+    // The first page leaves the first shard with thousands of names to go, and then with only a few.
+    for (from, to) in [(0, 12_000), (12_000, 15_600)] {
+        for first in (from..to).step_by(1_200) {
+            let pairs = String::from_iter((first..first + 1_200).map(|n| format!(" wallet:{n} 1")));
+            assert_eq!(cluster.ask("s0a", &[format!("MSET{pairs}")]), ok());
+        }
+        let Reply::Array(page) = cluster.ask("s0b", &["SCAN 0 COUNT 2000"]) else { panic!("it is no page") };
+        let Reply::Array(keys) = &page[1] else { panic!("{page:?}") };
+        assert!((7_000..=8_000).contains(&keys.len()), "{} keys", keys.len());
+        assert_eq!(scan(&cluster, "SCAN").len(), to);
+    }
+}
+
 #[test]
 fn a_scan_does_not_pass_all_deleted_keys_in_one_call_and_randomkey_does() {
     let cluster = Cluster::start(1);

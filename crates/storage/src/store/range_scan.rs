@@ -3,7 +3,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use skein_data::{CURSOR_BITS_IN_SLOT, Due, Space, Walk, WalkResult};
+use skein_data::{CURSOR_BITS_IN_SLOT, Due, SHORTEST_LEG, Space, Walk, WalkResult};
 use skein_env::sync::Mutex;
 
 use super::encoding::{self, SortPrefix, TOMBSTONE};
@@ -18,7 +18,7 @@ use crate::Error;
 const GRAIN: u64 = 1 << (SortPrefix::BITS_IN_SLOT - CURSOR_BITS_IN_SLOT);
 
 /// The least number of rows in a batch, tombstones included. Tests have few keys.
-const FEWEST_ROWS: usize = if cfg!(test) { 8 } else { 1 << 10 };
+const FEWEST_ROWS: usize = if cfg!(test) { 8 } else { SHORTEST_LEG as usize };
 const MAX_ROWS: usize = 64 * FEWEST_ROWS;
 /// What a batch reads at most, and what it returns of names.
 const MAX_BYTES: usize = 16 << 20;
