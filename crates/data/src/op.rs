@@ -82,6 +82,8 @@ pub enum Op {
     Listing(Box<Listing>),
     /// Ends the read of a woken `XREAD` of one stream, and lets the leader answer with entries that have gone meanwhile. It is never logged. No output.
     Missed(Box<Missed>),
+    /// Tells of subscribers. Its key is a channel, or else [`Key::all`](crate::Key::all).
+    Headcount(Box<crate::Headcount>),
 }
 
 impl Op {
@@ -116,7 +118,7 @@ impl Op {
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
             Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) | Self::Token(_) => true,
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => false,
-            Self::Listing(_) | Self::Missed(_) => false,
+            Self::Listing(_) | Self::Missed(_) | Self::Headcount(_) => false,
             Self::Control(control) => !control.is_mark(),
             Self::Publish(_) => true,
             Self::Expiry(op) => !op.only_reads(),
@@ -159,6 +161,7 @@ impl Op {
     pub(crate) fn outputs_value(&self) -> bool {
         matches!(self, Self::Get | Self::GetIfString | Self::Collection(_) | Self::Inspect(Inspect::Encoding))
             || matches!(self, Self::String(op) if op.outputs_value())
+            || matches!(self, Self::Headcount(it) if matches!(it.question, crate::Question::Channels { .. }))
             || !self.uses_key()
     }
 
@@ -169,6 +172,7 @@ impl Op {
             Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) | Self::RequireBefore(_) => true,
             Self::Exists | Self::Type | Self::Length | Self::Version | Self::Walk(_) => true,
             Self::Inspect(_) | Self::Listing(_) => true,
+            Self::Headcount(_) => !self.outputs_value(),
             // A full shard must still be able to give slots away.
             Self::Control(control) => !matches!(control.action, ControlOp::Load { .. } | ControlOp::Fill(..)),
             Self::Expiry(op) => op.only_reads() || matches!(**op, ExpiryOp::Expire(_)),
@@ -186,6 +190,7 @@ impl Op {
             Self::Set(value) | Self::Append(value) | Self::Fail(value) => value.len(),
             Self::Return(output) => output.payload_bytes(),
             Self::Publish(publish) => publish.message.len(),
+            Self::Headcount(headcount) => headcount.answer.as_ref().map_or(0, Output::payload_bytes),
             Self::Listing(listing) => listing.payload_bytes(),
             Self::Eval(eval) => eval.size_bytes(),
             Self::Control(control) => control.rows().map_or(0, |rows| rows.cost().bytes as usize),

@@ -131,8 +131,10 @@ impl Step {
     /// Its key, if running it reads that.
     #[inline]
     pub fn lookup(&self) -> Option<&Key> {
-        let is_blind =
-            matches!(self.op, Op::Set(_) | Op::Flush | Op::Walk(_) | Op::Control(_) | Op::Listing(_));
+        let is_blind = matches!(
+            self.op,
+            Op::Set(_) | Op::Flush | Op::Walk(_) | Op::Control(_) | Op::Listing(_) | Op::Headcount(_)
+        );
         (self.op.uses_key() && !is_blind).then_some(&self.key)
     }
 
@@ -163,7 +165,7 @@ impl Step {
         match &self.op {
             Op::Control(control) => control.shards(),
             Op::Flush => slots.active().collect(),
-            Op::Listing(_) if self.key.space == Space::All => slots.active().collect(),
+            Op::Listing(_) | Op::Headcount(_) if self.key.space == Space::All => slots.active().collect(),
             Op::Walk(walk) if walk.source == KeySource::NewSnapshot => walk.shards(slots),
             Op::Walk(walk) => vec![slots.owner(walk.slot())],
             _ => vec![slots.shard_of(&self.key.name)],
@@ -193,8 +195,8 @@ impl Transaction {
     pub fn join(parts: impl ExactSizeIterator<Item = Part>) -> Self {
         let (mut whole, has_several) = (Self::default(), parts.len() > 1);
         for (at, Part { steps, token, .. }) in parts.enumerate() {
-            // Every part has each flush.
-            whole.steps.extend(steps.into_iter().filter(|step| at == 0 || step.op != Op::Flush));
+            // Every part has each step on all keys.
+            whole.steps.extend(steps.into_iter().filter(|step| at == 0 || step.key.space != Space::All));
             whole.token = whole.token.or(token);
         }
         if has_several {
