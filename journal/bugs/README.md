@@ -32,6 +32,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A worker that had closed took a job that was pushed afterwards](closed-waiter-takes-a-later-job.md)
 - [An export that was cut between two lines was imported as if it were whole](cut-export-looks-whole.md)
 - [An import copied a Redis replica that had lost its master](import-copies-a-stale-replica.md)
+- [An import dropped or refused jobs that `XNACK` had released](import-mishandles-released-jobs.md)
 - [A large saved answer makes a backup unrestorable](large-saved-answer-stops-a-restore.md)
 - [A late upload undoes a finished backup](late-upload-undoes-a-backup.md)
 - [A write without a token landed late under the default settings](late-write-lands-by-default.md)

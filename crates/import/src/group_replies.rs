@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use skein_client::{Command, Reply};
 use skein_data::{Blob, GroupPosition, PendingEntry, StreamId};
-use skein_rdb::GroupPart;
+use skein_rdb::RELEASED;
 
 use crate::replies::{field, integer, items, stream_id, string};
 
@@ -14,8 +14,8 @@ pub(crate) const NAMES_PER_PAGE: i64 = 256;
 pub(crate) struct GroupInfo {
     pub name: Blob,
     pub position: GroupPosition,
-    /// The number of its consumers and its pending entries together.
-    pub size: i64,
+    pub consumers: i64,
+    pub pending: i64,
 }
 
 pub(crate) fn ask_groups(key: &[u8]) -> Command {
@@ -36,8 +36,8 @@ pub(crate) fn ask_some_consumers([key, group]: [&[u8]; 2], after: Option<&Blob>,
     after.into_iter().fold(command, |command, name| command.arg("AFTER").arg(name))
 }
 
-pub(crate) fn ask_pending([key, group, consumer]: [&[u8]; 3], first: StreamId, count: i64) -> Command {
-    Command::new("XPENDING").key(key).arg(group).arg(first.to_string()).arg("+").integer(count).arg(consumer)
+pub(crate) fn ask_pending([key, group]: [&[u8]; 2], first: StreamId, count: i64) -> Command {
+    Command::new("XPENDING").key(key).arg(group).arg(first.to_string()).arg("+").integer(count)
 }
 
 fn each_map<T>(
@@ -59,7 +59,8 @@ pub(crate) fn groups(reply: Reply) -> Result<Vec<GroupInfo>> {
         Ok(GroupInfo {
             name,
             position,
-            size: integer(get("consumers"))?.saturating_add(integer(get("pending"))?),
+            consumers: integer(get("consumers"))?,
+            pending: integer(get("pending"))?,
         })
     })
 }
@@ -73,12 +74,16 @@ pub(crate) fn consumers(reply: Reply, now_ms: i64) -> Result<Vec<(Blob, u64)>> {
     each_map(reply, |name, get| Ok((name, unix_ms(now_ms, get("idle"))?)))
 }
 
-/// Reads an item of the reply to `XPENDING`.
-pub(crate) fn pending_entry(reply: Reply, now_ms: i64) -> Result<(StreamId, GroupPart)> {
+/// Reads an item of the reply to `XPENDING`, and tells its consumer.
+pub(crate) fn pending_entry(reply: Reply, now_ms: i64) -> Result<(Blob, PendingEntry)> {
     let Ok([id, consumer, idle, deliveries]) = <[_; 4]>::try_from(items(reply)?) else {
         bail!("a pending entry is malformed")
     };
     let (id, deliveries) = (stream_id(id)?, integer(deliveries)?.max(0) as u64);
-    let entry = PendingEntry { id, delivered_ms: unix_ms(now_ms, idle)?, deliveries };
-    Ok((id, GroupPart::Pending(Blob::new(&string(consumer)?), entry)))
+    let (consumer, delivered_ms) = match Blob::new(&string(consumer)?) {
+        // A real consumer's name may be empty too.
+        name if name.is_empty() && idle == Reply::Integer(-1) => (RELEASED.into(), 0),
+        name => (name, unix_ms(now_ms, idle)?),
+    };
+    Ok((consumer, PendingEntry { id, delivered_ms, deliveries }))
 }

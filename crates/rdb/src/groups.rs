@@ -12,7 +12,7 @@ use crate::error::{Error, Result};
 use crate::output::{put_number, put_string};
 
 /// Entries that `XNACK` has handed back have no consumer. This one keeps them until they are claimed.
-const NOBODY: &str = "(released by XNACK)";
+pub const RELEASED: &str = "(released by XNACK)";
 const DAMAGED: Error = Error::Corrupt("a consumer group is damaged");
 
 impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
@@ -41,22 +41,36 @@ impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
                 return Err(DAMAGED);
             }
         }
-        let mut give = |this: &mut Self, count, consumer: Option<Blob>| {
-            (0..count).try_for_each(|_| {
-                let entry = unowned.remove(&this.fixed_id()?).ok_or(DAMAGED)?;
-                emit(this, consumer.clone().map(|consumer| GroupPart::Pending(consumer, entry)))
-            })
-        };
+        let mut take = |this: &mut Self| unowned.remove(&this.fixed_id()?).ok_or(DAMAGED);
+        // A stream that has been in Skein before may have that consumer already.
+        let (mut released, mut released_seen_ms) = (Vec::new(), None);
         for _ in 0..self.input.number()? {
             let (consumer, seen_ms) = (self.string(MAX_KEY_BYTES)?.map(Blob::from), self.time_ms()?);
             has_active_times.then(|| self.time_ms()).transpose()?;
-            emit(self, consumer.clone().map(|name| GroupPart::Consumer { name, seen_ms }))?;
-            let count = self.input.number()?;
-            give(self, count, consumer)?;
+            let has_released = released_seen_ms.is_none() && consumer == Some(RELEASED.into());
+            match has_released {
+                true => released_seen_ms = Some(seen_ms),
+                false => emit(self, consumer.clone().map(|name| GroupPart::Consumer { name, seen_ms }))?,
+            }
+            for _ in 0..self.input.number()? {
+                let entry = take(self)?;
+                match has_released {
+                    true => released.push(entry),
+                    false => emit(self, consumer.clone().map(|name| GroupPart::Pending(name, entry)))?,
+                }
+            }
         }
-        if has_nacks && let count @ 1.. = self.input.number()? {
-            emit(self, Some(GroupPart::Consumer { name: NOBODY.into(), seen_ms: 0 }))?;
-            give(self, count, Some(NOBODY.into()))?;
+        for _ in 0..if has_nacks { self.input.number()? } else { 0 } {
+            released.push(take(self)?);
+            released_seen_ms.get_or_insert(0);
+        }
+        if let Some(seen_ms) = released_seen_ms {
+            emit(self, Some(GroupPart::Consumer { name: RELEASED.into(), seen_ms }))?;
+        }
+        // Redis saves them in the order of their release.
+        released.sort_unstable_by_key(|entry| entry.id);
+        for entry in released {
+            emit(self, Some(GroupPart::Pending(RELEASED.into(), entry)))?;
         }
         if unowned.is_empty() { Ok(()) } else { Err(DAMAGED) }
     }

@@ -20,3 +20,4 @@ mod value;
 pub use element::{Element, GroupPart, StreamCheck, Unsupported, ValueSink};
 pub use error::Error;
 pub use file::{FileError, KeySink, MAGIC_BYTES, has_magic, read_file};
+pub use groups::RELEASED;

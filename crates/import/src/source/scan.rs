@@ -1,5 +1,6 @@
 //! Reads a server with ordinary commands: `SCAN` for the keys, and each value a page at a time.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 
@@ -29,6 +30,7 @@ const ELEMENTS_PER_PAGE: i64 = 2_048;
 /// How often a key is read that changes so as to spoil the reading.
 const MAX_READINGS: usize = 3;
 const NO_PAGES: &str = "its groups or consumers are too many to be listed below level 3; import the output of `skein export` instead";
+const STOP_ITS_WRITERS: &str = "If it is in use, stop its workers, or add --allow-changes";
 const ONLY_A_SHARE: &str =
     "it shows only one shard's keys, as a port for cluster-mode clients does; give its client port";
 
@@ -36,7 +38,12 @@ pub(super) fn is_skein(info: &str) -> bool {
     info_field(info, "skein_version").is_some()
 }
 
-pub(super) fn read(connector: &Connector, address: &Address, intake: &mut Intake) -> Result<()> {
+pub(super) fn read(
+    connector: &Connector,
+    address: &Address,
+    allows_changes: bool,
+    intake: &mut Intake,
+) -> Result<()> {
     let mut connection = connector.connect(address)?;
     let info = connection.text(Command::new("INFO"))?;
     if intake.database() != 0 {
@@ -54,6 +61,7 @@ pub(super) fn read(connector: &Connector, address: &Address, intake: &mut Intake
         has_deadlines: server.knows("PEXPIRETIME")?,
         has_field_deadlines: server.knows("HPEXPIRETIME")?,
         has_member_deadlines: server.knows("SPEXPIRETIME")?,
+        allows_changes,
         server,
         intake,
     };
@@ -113,6 +121,7 @@ fn possible_share(server: &mut Requests, address: &Address) -> Result<Option<Sha
 struct Scan<'s, 'i> {
     server: Requests<'s>,
     intake: &'s mut Intake<'i>,
+    allows_changes: bool,
     /// It tells a key's deadline, and not only what is left until then.
     has_deadlines: bool,
     has_field_deadlines: bool,
@@ -190,12 +199,19 @@ impl Scan<'_, '_> {
     }
 
     fn list(&mut self, key: &[u8]) -> Result<()> {
-        let take = |start, item| Ok((Element::Item(Blob::new(&string(item)?)), Some(start + 1)));
+        let take = |intake: &mut Intake, start, item| {
+            intake.element(Element::Item(Blob::new(&string(item)?)))?;
+            Ok(Some(start + 1))
+        };
         self.sequence(0, |start, count| list_page(key, start, count), take)
     }
 
     fn stream(&mut self, key: &[u8]) -> Result<()> {
-        let take = |_, entry| stream_entry(entry).map(|(id, words)| (Element::Entry(id, words), id.next()));
+        let take = |intake: &mut Intake, _, entry| {
+            let (id, words) = stream_entry(entry)?;
+            intake.element(Element::Entry(id, words))?;
+            Ok(id.next())
+        };
         self.sequence(StreamId::MIN, |start, count| stream_page(key, start, count), take)?;
         let (counters, has_groups) =
             stream_info(self.server.call(Command::new("XINFO").arg("STREAM").arg(key))?)?;
@@ -206,28 +222,46 @@ impl Scan<'_, '_> {
     }
 
     fn groups(&mut self, key: &[u8]) -> Result<()> {
-        let clock = self.intake.clock;
         let page = |known: &[GroupInfo]| ask_some_groups(key, known.len() as i64, NAMES_PER_PAGE);
-        for GroupInfo { name: group, position, .. } in
-            self.listing(ask_groups(key), page, group_replies::groups)?
-        {
-            let element = |part: GroupPart| Element::Group(group.clone(), part.into());
-            self.intake.element(element(GroupPart::Position(position)))?;
-            let page = |known: &[(Blob, u64)]| {
-                ask_some_consumers([key, &group], known.last().map(|(name, _)| name), NAMES_PER_PAGE)
-            };
-            let read = |reply| group_replies::consumers(reply, clock.now_ms());
-            for (name, seen_ms) in self.listing(ask_consumers(key, &group), page, read)? {
-                self.intake.element(element(GroupPart::Consumer { name: name.clone(), seen_ms }))?;
-                let take = |_, item| {
-                    pending_entry(item, clock.now_ms()).map(|(id, part)| (element(part), id.next()))
-                };
-                self.sequence(
-                    StreamId::MIN,
-                    |first, count| ask_pending([key, &group, &name], first, count),
-                    take,
-                )?;
-            }
+        self.listing(ask_groups(key), page, group_replies::groups)?
+            .into_iter()
+            .try_for_each(|group| self.group(key, group))
+    }
+
+    /// Lists the pending entries of the whole group. Asking for each consumer's would miss those that have none, or change theirs meanwhile.
+    fn group(
+        &mut self,
+        key: &[u8],
+        GroupInfo { name: group, position, pending, .. }: GroupInfo,
+    ) -> Result<()> {
+        let clock = self.intake.clock;
+        let page = |known: &[(Blob, u64)]| {
+            ask_some_consumers([key, &group], known.last().map(|(name, _)| name), NAMES_PER_PAGE)
+        };
+        let read = |reply| group_replies::consumers(reply, clock.now_ms());
+        let listed = self.listing(ask_consumers(key, &group), page, read)?;
+        let mut consumers =
+            BTreeMap::from_iter(listed.into_iter().map(|(name, seen_ms)| (name, (seen_ms, Vec::new()))));
+        let mut count = 0;
+        let take = |_: &mut Intake, _, item| {
+            let (consumer, entry) = pending_entry(item, clock.now_ms())?;
+            consumers.entry(consumer).or_default().1.push(entry);
+            count += 1;
+            Ok(entry.id.next())
+        };
+        self.sequence(StreamId::MIN, |first, count| ask_pending([key, &group], first, count), take)?;
+        if count < pending && !self.allows_changes {
+            let name = quoted(&group);
+            let text = format!(
+                "the group {name} has {pending} pending entries, and lists {count}. {STOP_ITS_WRITERS}"
+            );
+            bail!(io::Error::new(BROKEN_VALUE, text));
+        }
+        let mut add = |part: GroupPart| self.intake.element(Element::Group(group.clone(), part.into()));
+        add(GroupPart::Position(position))?;
+        for (name, (seen_ms, entries)) in consumers {
+            add(GroupPart::Consumer { name: name.clone(), seen_ms })?;
+            entries.into_iter().try_for_each(|entry| add(GroupPart::Pending(name.clone(), entry)))?;
         }
         Ok(())
     }
@@ -257,12 +291,12 @@ impl Scan<'_, '_> {
         }
     }
 
-    /// Reads the pages of a list or a stream. `take` reads the item at a place, and tells the place after it.
+    /// Reads the pages of a list, a stream or a group. `take` takes the item at a place, and tells the place after it.
     fn sequence<Place: Copy>(
         &mut self,
         mut start: Place,
         page: impl Fn(Place, i64) -> Command,
-        take: impl Fn(Place, Reply) -> Result<(Element, Option<Place>)>,
+        mut take: impl FnMut(&mut Intake, Place, Reply) -> Result<Option<Place>>,
     ) -> Result<()> {
         let mut count = ELEMENTS_PER_PAGE;
         loop {
@@ -275,9 +309,7 @@ impl Scan<'_, '_> {
             };
             let is_last = (items.len() as i64) < count;
             for item in items {
-                let (element, next) = take(start, item)?;
-                self.intake.element(element)?;
-                let Some(next) = next else { return Ok(()) };
+                let Some(next) = take(self.intake, start, item)? else { return Ok(()) };
                 start = next;
             }
             if is_last {

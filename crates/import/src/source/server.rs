@@ -94,7 +94,8 @@ impl Server {
         intake.begin(Stage::ReadingServer, None);
         for &node in nodes {
             if !may_sync || !read_snapshot(connector, node, intake).map_err(|error| naming(node, error))? {
-                scan::read(connector, node, intake).map_err(|error| naming(node, error))?;
+                scan::read(connector, node, self.allows_changes, intake)
+                    .map_err(|error| naming(node, error))?;
                 scanned.push(node);
             }
         }
@@ -104,9 +105,9 @@ impl Server {
         ensure!(scanned.len() == nodes.len(), "only some of its masters give a snapshot; add --scan");
         // If two readings agree, they show the data as it was between them, unless a change was undone meanwhile.
         intake.begin(Stage::Rereading, None);
-        nodes
-            .iter()
-            .try_for_each(|node| scan::read(connector, node, intake).map_err(|error| naming(node, error)))
+        nodes.iter().try_for_each(|node| {
+            scan::read(connector, node, self.allows_changes, intake).map_err(|error| naming(node, error))
+        })
     }
 }
 

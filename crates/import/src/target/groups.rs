@@ -56,7 +56,7 @@ impl<'a> FoundGroups<'a> {
 
     /// The number of their parts.
     pub fn size(&self) -> i64 {
-        self.by_name.values().map(|group| 1 + group.size).sum()
+        self.by_name.values().map(|group| 1 + group.consumers + group.pending).sum()
     }
 
     /// How many elements of a piece are among those parts.
@@ -69,15 +69,13 @@ impl<'a> FoundGroups<'a> {
                 GroupPart::Position(position) => count += usize::from(found.position == *position),
                 GroupPart::Consumer { name, .. } => consumers.extend([group, name]),
                 GroupPart::Pending(consumer, first) => {
-                    let command = ask_pending([self.key, group, consumer], first.id, run.len() as i64);
+                    let command = ask_pending([self.key, group], first.id, run.len() as i64).arg(consumer);
                     let own = HashSet::<_>::from_iter(
                         run.iter().filter_map(pending).map(|it| (it.id, it.deliveries)),
                     );
                     for item in items(self.cluster.read(command).await?)? {
-                        let (_, part) = pending_entry(item, 0)?;
-                        count += usize::from(
-                            matches!(part, GroupPart::Pending(_, it) if own.contains(&(it.id, it.deliveries))),
-                        );
+                        let (_, entry) = pending_entry(item, 0)?;
+                        count += usize::from(own.contains(&(entry.id, entry.deliveries)));
                     }
                 }
             }

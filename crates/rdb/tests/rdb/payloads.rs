@@ -176,3 +176,15 @@ fn a_stream_with_a_word_of_16378_bytes_suits_redis_8_8() {
         "Redis 8.8 rejects the size in three bytes"
     );
 }
+
+#[test]
+fn a_stream_is_restored_whatever_the_order_in_which_its_jobs_were_released() {
+    let file = include_bytes!("../fixtures/redis-8.8-released.rdb");
+    // A file has the key's name between its type and its value, and ends with a mark and a checksum.
+    let at = file.windows(5).position(|it| it == b"\x04jobs").unwrap();
+    let body = [&file[at - 1..at], &file[at + 5..file.len() - 9]].concat();
+    let value = decode(&seal(body, 14), |_| true).unwrap();
+    let Value::Collection(Contents::StreamWithGroups(stream)) = &value else { panic!("{value:?}") };
+    let released = stream.1[0].consumers.iter().find(|it| it.name == skein_rdb::RELEASED.into()).unwrap();
+    assert_eq!(Vec::from_iter(released.pending.iter().map(|entry| entry.id.ms)), [1, 2, 5]);
+}

@@ -9,7 +9,7 @@ use super::{Contents, assert_has, contents, eval, filled_redis, import, words};
 use crate::harness::{Cluster, fails_saying, ok, succeeds, text};
 use crate::redis::Redis;
 
-fn fixture(name: &str) -> String {
+pub(super) fn fixture(name: &str) -> String {
     format!("{}/../rdb/tests/fixtures/{name}.rdb", env!("CARGO_MANIFEST_DIR"))
 }
 

@@ -5,6 +5,7 @@ mod faults;
 mod files;
 mod limits;
 mod mutated;
+mod released;
 mod servers;
 mod store;
 
