@@ -155,6 +155,7 @@ A few words come up everywhere:
 - [Commands on all keys](all-keys.md)
 - [How the client follows a failover](client-failover.md)
 - [A proven age for every command](stamps.md)
+- [A write is judged by its connection's progress, not by its age](progress-not-age.md)
 - [Proving that stock clients book exactly once](stock-clients.md)
 - [Scripts](scripts.md)
 - [Contended scripts: deciders and turns](contended-scripts.md)

@@ -1,6 +1,6 @@
 # A proven age for every command
 
-Renewal, which this entry describes for every connection, is now [only for those that ask](bugs/late-write-lands-by-default.md).
+0.3.0 renewed [only the connections that asked](bugs/late-write-lands-by-default.md). Now [all are renewed](progress-not-age.md), and the PROXY header no longer matters.
 
 ## The problem
 

@@ -2,6 +2,8 @@
 
 Status: fixed, for `XREADGROUP` at level 3. Found by a model testing the fixes to blocking commands. 0.2.0 does not have it.
 
+Such writes are [no longer refused for their age](../progress-not-age.md), so the code and the tests below have been deleted.
+
 ## Cause
 
 Each pop [looks before it takes](closed-waiter-takes-a-later-job.md), which is two rounds. A write behind them [is refused after 2 s](late-write-lands-by-default.md).

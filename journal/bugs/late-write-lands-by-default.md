@@ -1,6 +1,6 @@
 # A write without a token landed late under the default settings
 
-Status: fixed. No fix is possible if the network holds back both the write and the close.
+Status: fixed in 0.3.0, and [that fix was withdrawn](../progress-not-age.md), since it refused healthy loads. `behind_proxy = true` keeps it. No fix is possible if the network holds back both the write and the close.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 Status: fixed. Found by a model testing the fixes to sessions. 0.2.0 does not have it.
 
+Such writes are [no longer refused for their age](../progress-not-age.md), so the code and the tests below have been deleted.
+
 ## How it showed
 
 With `PUBSUB`, `INFO` or `CLIENT` between each two of 1,000 pipelined writes, about half of the writes got `REFUSED` on an idle cluster. No answer was false.

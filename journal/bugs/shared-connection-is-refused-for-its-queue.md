@@ -1,6 +1,6 @@
 # A live client's writes were refused for the length of its queue
 
-Status: open for a burst that takes over 2 s after its last command is sent, and otherwise fixed. Found by a model testing job queues. 0.2.0 does not have it.
+Status: fixed, in part as below, and wholly by [judging a write by progress](../progress-not-age.md). Found by a model testing job queues. 0.2.0 does not have it.
 
 ## How it showed
 
@@ -35,7 +35,9 @@ With debug builds of 3 × 3 nodes on 1 ms links and an overloaded machine, `addB
 A rate limiter's 1,000 scripts gain nothing. Each reads a `PTTL`, and those of alternating shards [cannot share a round](ttls-of-several-shards-can-be-refused.md). On three shards that is about 667 rounds of three
 message delays or more, which is over 2 s on links of 1 ms. With one `{tag}` they share rounds.
 
-## Why the rest has no fix
+## Why the rest had no fix
+
+Step 3 below is the promise that has since been given up, for a proxy that hides a lost client.
 
 1. Client A sends a burst that takes ten seconds, and reads the replies. Client B sends the same through a proxy, and closes at once. That close is lost, and the proxy takes the replies.
 2. The node gets the same packets from both, unless a reply makes A send something. So it treats both alike.
@@ -54,7 +56,7 @@ message delays or more, which is over 2 s on links of 1 ms. With one `{tag}` the
 
 ## Test
 
-`crates/commands/tests/session/merged.rs` counts the rounds. `testing/known-bugs/shared-connection-is-refused-for-its-queue.py` is expected to fail, and so is the simulator's `a_live_clients_long_burst_of_jobs_is_served`.
+`crates/commands/tests/session/merged.rs` counts the rounds. The simulator's `a_live_clients_long_burst_of_jobs_is_served` failed until every connection was renewed.
 
 `a_write_waits_for_as_long_as_its_client_goes_on_sending` in the simulator, with the mutant `LaterInputProvesNothing`. The worker then completed 2,000 jobs without a refusal. With `concurrency: 1000`, 64 jobs failed in one run on the overloaded machine, and none in another.
 

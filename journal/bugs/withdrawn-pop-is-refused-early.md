@@ -1,6 +1,6 @@
 # A pipelined blocking command is refused before its timeout
 
-Status: open. A model testing clients found it.
+Status: fixed, by [letting no blocking command share a transaction](../progress-not-age.md#deleting-the-code-that-raced-the-2-s). A model testing clients found it.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ None was built. Each of these breaks a stronger promise.
 
 ## Test
 
-`neighbours::a_pipelined_pop_outlasts_a_pause_of_another_shard` in the simulator is expected to fail.
+`neighbours::a_pipelined_pop_outlasts_a_pause_of_another_shard` in the simulator.

@@ -86,11 +86,11 @@ pub struct Config {
     /// takes fewer wake-ups, but lowers the node's peak throughput and exposes the replica to floods of requests.
     #[serde(default = "default_io_threads")]
     pub io_threads: usize,
-    /// Whether clients may connect through a proxy that does not announce itself by version 1 of the PROXY protocol.
+    /// Whether clients may connect through a proxy that keeps its connection to the node when it has lost its client.
     ///
-    /// A proxy acknowledges replies for a client that it has lost, so that client's bulk load would go on writing. With
-    /// this on, a connection that calls itself one gets no more time than any other. It is off because that refuses the end
-    /// of any load without tokens that takes over 2 s. See `journal/stamps.md`.
+    /// Such a proxy acknowledges the replies, so that client's pipeline would go on writing. With this on, only input shows
+    /// that a client is alive. It is off because that refuses the end of any pipeline without tokens that takes over 2 s.
+    /// See `journal/progress-not-age.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub behind_proxy: bool,
     /// Whether all nodes run on one machine. A slow leader then keeps the lead, since no other replica would be faster.

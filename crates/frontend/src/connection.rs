@@ -15,7 +15,7 @@ use crate::open_wait::OpenWait;
 use crate::open_walk::OpenWalk;
 use crate::read_ahead::{Chunk, ReadAhead};
 use crate::socket::Socket;
-use crate::stamps::{BULK_LOAD_NAME, Stamps};
+use crate::stamps::Stamps;
 use crate::tokenless::TokenlessWrites;
 
 /// The most output that is buffered between a session and its socket. Beyond this the session's own limits apply.
@@ -42,6 +42,8 @@ pub struct Accepted<S> {
     pub serial: u64,
     /// A time before the connection reached this machine.
     pub opened_us: u64,
+    /// The other end may be a proxy that goes on acknowledging for a client that it has lost. See [`crate::stamps`].
+    pub is_behind_proxy: bool,
     /// Held until it is first served.
     pub permit: Permit,
     /// Held until it is closed.
@@ -64,6 +66,7 @@ pub(crate) struct Client<S> {
     pub wait: Option<Box<OpenWait>>,
     read_ahead: ReadAhead,
     stamps: Stamps,
+    is_behind_proxy: bool,
     opened_us: u64,
     /// What the injected delay still holds.
     pub delayed_output_bytes: usize,
@@ -88,7 +91,7 @@ pub(crate) struct Client<S> {
 
 impl<S: Socket> Client<S> {
     pub fn new(accepted: Accepted<S>, activity: Activity, reservation: Reservation) -> Self {
-        let Accepted { socket, session, serial, opened_us, permit, counted } = accepted;
+        let Accepted { socket, session, serial, opened_us, is_behind_proxy, permit, counted } = accepted;
         Self {
             socket,
             serial,
@@ -101,6 +104,7 @@ impl<S: Socket> Client<S> {
             wait: None,
             read_ahead: ReadAhead::default(),
             stamps: Stamps::new(opened_us),
+            is_behind_proxy,
             opened_us,
             delayed_output_bytes: 0,
             input_ended: false,
@@ -186,9 +190,8 @@ impl<S: Socket> Client<S> {
     pub fn on_reply(&mut self, now_us: u64) {
         let has_more =
             self.session.has_commands() || self.read_ahead.size_bytes() > 0 || self.socket.is_readable();
-        let may_renew =
-            || has_more && !self.session.is_proxied() && self.session.name().starts_with(BULK_LOAD_NAME);
-        self.stamps.on_reply(now_us, || may_renew().then(|| self.socket.progress())?);
+        let may_renew = has_more && !self.is_behind_proxy;
+        self.stamps.on_reply(now_us, || may_renew.then(|| self.socket.progress())?);
     }
 
     pub fn row(&self, now_us: u64) -> ClientRow {

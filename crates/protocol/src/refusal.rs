@@ -58,7 +58,7 @@ impl fmt::Display for Refusal {
                 "a TTL changed or a key expired while several shards were being read; use PEXPIRETIME, hash tags or a plain pipeline",
             ),
             Self::Late => f.write_str(
-                "a write without a token could not be started in time; send it again, and begin a long load with CLIENT SETNAME bulk-load",
+                "a write without a token could not be started in time; send it again",
             ),
         }
     }

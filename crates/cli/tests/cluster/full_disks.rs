@@ -217,8 +217,7 @@ fn nothing_that_a_full_shard_accepts_uses_up_its_reserve() {
         assert!(is_full(&shard.ask_once(id, &["SET new a"])));
     }
     // More than a whole disk of deletes, which free nothing. Each pipeline of them can take seconds.
-    let deletes = (0..1_000).map(|number| format!("DEL {}", &value(number)[..4_000]));
-    let missing = Vec::from_iter(["CLIENT SETNAME bulk-load".to_owned()].into_iter().chain(deletes));
+    let missing = Vec::from_iter((0..1_000).map(|number| format!("DEL {}", &value(number)[..4_000])));
     for _ in 0..30 {
         assert_eq!(shard.ask_once("s0a", &missing), Reply::Integer(0));
     }

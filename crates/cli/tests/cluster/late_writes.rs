@@ -21,10 +21,18 @@ use crate::transactions::{is_installed, skip};
 
 const GONE_FOR: Duration = Duration::from_millis(3_500);
 
-const BULK_LOAD: &str = "CLIENT SETNAME bulk-load\r\n";
-
 fn start(delay_ms: u64, locked: bool) -> Cluster {
     Cluster::start_like(Spec { delay: Some(Duration::from_millis(delay_ms)), locked, ..Spec::default() }, 2)
+}
+
+/// With the strict rule, by which no acknowledgment counts.
+fn start_behind_proxy(locked: bool) -> Cluster {
+    let spec = Spec { delay: Some(Duration::from_millis(5)), locked, ..Spec::default() };
+    Cluster::start_after(spec, 2, |local, _| {
+        let path = local.dir().join("cluster.toml");
+        fs::write(&path, format!("behind_proxy = true\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+        LocalCluster::open(local.dir()).unwrap().with_program(SKEIN)
+    })
 }
 
 /// With 5 ms on each link these take over five seconds, and are answered one by one.
@@ -49,13 +57,6 @@ fn connect(cluster: &Cluster) -> Channel {
     let mut reply = [0; 5];
     channel.write_all(greeting.as_bytes()).and_then(|()| channel.read_exact(&mut reply)).unwrap();
     assert_eq!(&reply, b"+OK\r\n");
-    channel
-}
-
-/// The same for a bulk load, which has the weakest guards.
-fn connect_loader(cluster: &Cluster) -> Channel {
-    let mut channel = connect(cluster);
-    channel.write_all(BULK_LOAD.as_bytes()).and_then(|()| channel.read_exact(&mut [0; 5])).unwrap();
     channel
 }
 
@@ -187,7 +188,7 @@ fn no_write_lands_after_a_pause(locked: bool) {
     ];
     let leavings = [leavings(locked), vec![Leaving::StaysOpen]].concat();
     let cases = inputs.iter().flat_map(|input| leavings.iter().map(move |&leaving| (input, leaving)));
-    let cases = Vec::from_iter(cases.map(|case| (case, connect_loader(&cluster))));
+    let cases = Vec::from_iter(cases.map(|case| (case, connect(&cluster))));
     let mut abandoned = Abandoned::new(&cluster);
     cluster.fault(Fault::Pause, "s0b");
     for (((name, input), leaving), channel) in cases {
@@ -218,8 +219,7 @@ fn no_write_lands_behind_a_stuck_request() {
     let (large, stuck) = (cluster.key(0, "large"), cluster.key(1, "stuck"));
     cluster.ask("s0a", &[format!("SETRANGE {large} 900000 v")]);
     let [_, followers @ ..] = cluster.replicas(1);
-    let (open, mut full, mut abandoned) =
-        (connect_loader(&cluster), connect_loader(&cluster), Abandoned::new(&cluster));
+    let (open, mut full, mut abandoned) = (connect(&cluster), connect(&cluster), Abandoned::new(&cluster));
     full.write_all(format!("GET {large}\r\n").repeat(12).as_bytes()).unwrap();
     sleep(Duration::from_secs(1));
     // A write that its leader has proposed cannot be refused, so it waits for the majority.
@@ -241,19 +241,13 @@ fn no_write_lands_behind_a_long_pipeline(locked: bool) {
     // More than both kernels hold.
     let hiding_the_close = input.clone() + &format!("SCRIPT EXISTS {:a<50000}\r\n", "").repeat(300);
     for leaving in leavings(locked) {
-        abandoned.add("short", connect_loader(&cluster), &input, leaving);
-        abandoned.add("long", connect_loader(&cluster), &hiding_the_close, leaving);
+        abandoned.add("short", connect(&cluster), &input, leaving);
+        abandoned.add("long", connect(&cluster), &hiding_the_close, leaving);
     }
-    abandoned.add("unknown-proxy", connect(&cluster), &input, Leaving::StaysOpen);
-    abandoned.add(
-        "full",
-        connect_loader(&cluster),
-        &("GET large\r\n".repeat(12) + &input),
-        Leaving::StopsReading,
-    );
+    abandoned.add("full", connect(&cluster), &("GET large\r\n".repeat(12) + &input), Leaving::StopsReading);
     if !locked {
-        let announced = format!("PROXY TCP4 127.0.0.1 127.0.0.1 1 2\r\n{BULK_LOAD}{input}");
-        abandoned.add("proxy", dial(&cluster), &announced, Leaving::StaysOpen);
+        let announced = format!("PROXY TCP4 127.0.0.1 127.0.0.1 1 2\r\n{input}");
+        abandoned.add("proxy", dial(&cluster), &announced, Leaving::Closes);
     }
     abandoned.overwrite();
     abandoned.assert_none_lands();
@@ -292,14 +286,12 @@ fn quiet_close(locked: bool) -> Leaving {
     if locked { Leaving::ClosesTls } else { Leaving::HalfCloses }
 }
 
-/// The node never sees the last client's close. Up to its write, that sends what a bulk load does, but for the name.
 fn no_write_lands_though_much_input_hides_the_close(locked: bool) {
     let (cluster, leaving) = (start(5, locked), quiet_close(locked));
     let (mut abandoned, input) =
         (Abandoned::new(&cluster), slow_reads() + "SET KEY old\r\n" + &filling_a_session());
-    abandoned.add("seen", connect_loader(&cluster), &(input.clone() + &padding().repeat(31 * 32)), leaving);
-    abandoned.add_then("reset", connect_loader(&cluster), &input, fill, Leaving::Closes);
-    abandoned.add_then("hidden", connect(&cluster), &input, fill, leaving);
+    abandoned.add("seen", connect(&cluster), &(input.clone() + &padding().repeat(31 * 32)), leaving);
+    abandoned.add_then("reset", connect(&cluster), &input, fill, Leaving::Closes);
     abandoned.await_closes();
     abandoned.overwrite();
     abandoned.assert_none_lands();
@@ -318,7 +310,7 @@ fn no_write_lands_though_much_input_hides_the_tls_close() {
 /// Here the client has a reason to give up: no reply comes, since a shard has lost its majority.
 fn no_write_lands_after_a_stall_however_far_the_close_is(locked: bool) {
     let (cluster, leaving) = (start(5, locked), quiet_close(locked));
-    let (stuck, channel) = (cluster.key(1, "stuck"), connect_loader(&cluster));
+    let (stuck, channel) = (cluster.key(1, "stuck"), connect(&cluster));
     let ([_, followers @ ..], mut abandoned) = (cluster.replicas(1), Abandoned::new(&cluster));
     assert_eq!(cluster.ask("s0b", &[format!("SET {stuck} 1")]), ok());
     followers.iter().for_each(|id| cluster.fault(Fault::Pause, id));
@@ -340,18 +332,41 @@ fn no_write_lands_after_a_stall_however_far_the_tls_close_is() {
     no_write_lands_after_a_stall_however_far_the_close_is(true);
 }
 
-#[test]
-fn no_write_lands_behind_a_proxy_that_the_config_tells_of() {
-    let spec = Spec { delay: Some(Duration::from_millis(5)), ..Spec::default() };
-    let cluster = Cluster::start_after(spec, 2, |local, _| {
-        let path = local.dir().join("cluster.toml");
-        fs::write(&path, format!("behind_proxy = true\n{}", fs::read_to_string(&path).unwrap())).unwrap();
-        LocalCluster::open(local.dir()).unwrap().with_program(SKEIN)
-    });
-    let mut abandoned = Abandoned::new(&cluster);
-    abandoned.add("proxy", connect_loader(&cluster), &(slow_reads() + "SET KEY old\r\n"), Leaving::StaysOpen);
+/// The node sees no close, and all its replies are acknowledged. So these look like a live client's bulk loads.
+fn no_write_lands_if_behind_proxy_is_set(locked: bool) {
+    let cluster = start_behind_proxy(locked);
+    let (mut abandoned, input) = (Abandoned::new(&cluster), slow_reads() + "SET KEY old\r\n");
+    abandoned.add("proxy", connect(&cluster), &input, Leaving::StaysOpen);
+    abandoned.add(
+        "named",
+        connect(&cluster),
+        &format!("CLIENT SETNAME bulk-load\r\n{input}"),
+        Leaving::StaysOpen,
+    );
+    if !locked {
+        let announced = format!("PROXY TCP4 127.0.0.1 127.0.0.1 1 2\r\n{input}");
+        abandoned.add("announced", dial(&cluster), &announced, Leaving::StaysOpen);
+    }
+    abandoned.add_then(
+        "hidden",
+        connect(&cluster),
+        &(input + &filling_a_session()),
+        fill,
+        quiet_close(locked),
+    );
+    abandoned.await_closes();
     abandoned.overwrite();
     abandoned.assert_none_lands();
+}
+
+#[test]
+fn no_write_lands_behind_a_proxy_that_the_config_tells_of() {
+    no_write_lands_if_behind_proxy_is_set(false);
+}
+
+#[test]
+fn no_write_lands_behind_a_proxy_that_the_config_tells_of_with_tls() {
+    no_write_lands_if_behind_proxy_is_set(true);
 }
 
 #[test]
@@ -369,7 +384,7 @@ fn an_idle_connection_and_a_slow_upload_are_not_refused() {
 #[test]
 fn a_load_that_is_written_whole_before_any_reply_is_read_is_not_refused() {
     let (cluster, count) = (start(5, false), 600_000);
-    let replies = pipeline(connect_loader(&cluster), &writes("fare", count));
+    let replies = pipeline(connect(&cluster), &writes("fare", count));
     assert_eq!((replies.len(), replies.iter().find(|reply| *reply != "+OK")), (count, None));
 }
 
@@ -380,8 +395,7 @@ fn a_bulk_load_is_not_refused(delay_ms: u64, locked: bool) {
     }
     let (cluster, count) = (start(delay_ms, locked), 1_200 / delay_ms as usize);
     let each = |command: fn(usize) -> String| String::from_iter((0..count).map(command));
-    let input = BULK_LOAD.to_owned()
-        + &each(|n| format!("SET a{n} b{n}\r\nSET b{n} 1\r\n"))
+    let input = each(|n| format!("SET a{n} b{n}\r\nSET b{n} 1\r\n"))
         + &each(|n| format!("EVAL \"redis.call('INCR', redis.call('GET', 'a{n}'))\" 0\r\n"))
         + &each(|n| format!("RENAME b{n} c{n}\r\n"))
         + &writes("fare", 2_000 * count);

@@ -71,11 +71,6 @@ pub(super) fn transaction<'a>(steps: impl Iterator<Item = (&'a Blob, Op)>) -> Tr
     Transaction { steps: (0..).zip(steps).map(step).collect(), token: None }
 }
 
-/// The steps of a read of streams, without those that it has been [given](super::stock) to share a transaction.
-pub(super) fn unguarded(steps: &[Step]) -> &[Step] {
-    if let [_, Step { op: Op::Expect(_), .. }, reads @ ..] = steps { reads } else { steps }
-}
-
 fn popped_type(pop: &Op) -> ValueType {
     match pop {
         Op::Collection(op) if matches!(**op, CollectionOp::List(_)) => ValueType::List,
@@ -90,13 +85,7 @@ pub(super) fn has_items(answer: &Answer) -> bool {
 
 impl Blocked {
     pub fn new(plan: Plan, now_us: u64) -> Option<Self> {
-        let (mut planned, Waiting { timeout_ms, goal }) = (plan.transaction, *plan.waiting?);
-        // It may have been given a condition, to share a transaction, in vain.
-        let own = match goal {
-            Goal::Move(_) => &planned.steps[planned.steps.len() - 1..],
-            _ => unguarded(&planned.steps),
-        };
-        planned = transaction(own.iter().map(|step| (&step.key.name, step.op.clone())));
+        let (planned, Waiting { timeout_ms, goal }) = (plan.transaction, *plan.waiting?);
         let look = match &goal {
             Goal::Pop { keys, .. } => transaction(keys.iter().map(|key| (key, Op::Type))),
             Goal::Move(source) => transaction([(source, Op::Type)].into_iter()),

@@ -30,7 +30,7 @@ struct Traits {
     is_block: bool,
     /// It has a token or a condition.
     needs_batch: bool,
-    /// It flushes, or is a `WATCH` or a [blocking pop](super::stock).
+    /// It flushes, or is a `WATCH`.
     needs_merge: bool,
     /// It has a step that the session must run before a shard can.
     is_script: bool,
@@ -45,12 +45,12 @@ impl Traits {
         let mut traits = Self {
             is_block: matches!(format, ReplyFormat::Block(_)),
             needs_batch: plan.transaction.token.is_some(),
-            needs_merge: is_watch || plan.waiting.is_some(),
+            needs_merge: is_watch,
             is_watch,
             ..Self::default()
         };
         for Step { op, .. } in plan.steps() {
-            traits.needs_batch |= matches!(op, Op::Guard(_) | Op::Require(_)) && plan.waiting.is_none();
+            traits.needs_batch |= matches!(op, Op::Guard(_) | Op::Require(_));
             traits.needs_merge |= matches!(op, Op::Flush);
             traits.is_script |= matches!(op, Op::Eval(_));
             traits.writes |= op.writes();
@@ -137,18 +137,15 @@ impl<'a> Combination<'a> {
         self.traits.adds_entries && plan.steps().iter().any(|step| removes(step) || replaces(step))
     }
 
-    /// Goes past the next entry of the pipeline, which is answered after the transaction.
-    pub fn pass(&mut self) {
-        self.offered += 1;
-    }
-
     /// Takes the next entry of the pipeline, or returns false if the transaction must end before it.
     pub fn add(&mut self, work: &'a Work) -> bool {
         self.offered += 1;
         let (plan, format) = match work {
             Work::Reply(_) => return true,
             Work::Run(plan, _) if plan.level_refusal(self.host).is_some() => return false,
-            Work::Run(plan, format) if !plan.is_empty() && !plan.walks() => (plan, format),
+            Work::Run(plan, format) if !plan.is_empty() && !plan.walks() && plan.waiting.is_none() => {
+                (plan, format)
+            }
             _ => return false,
         };
         let unit = Traits::of(plan, format);

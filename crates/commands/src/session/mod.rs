@@ -1,7 +1,6 @@
 //! The state machine of one client connection: which request runs next, and when to stop reading.
 
 mod blocked;
-mod catching_up;
 mod combine;
 mod counting;
 mod group_look;
@@ -15,7 +14,6 @@ mod renewal;
 mod reporting;
 mod scripts;
 mod sharing;
-mod stock;
 mod subscribed;
 mod waiting;
 mod warming;
@@ -133,7 +131,6 @@ pub struct Session {
     has_answer: bool,
     phase: Phase,
     has_read_a_request: bool,
-    is_proxied: bool,
 }
 
 impl Session {
@@ -156,7 +153,6 @@ impl Session {
             has_answer: false,
             phase: Phase::Open,
             has_read_a_request: false,
-            is_proxied: false,
         }
     }
 
@@ -174,16 +170,6 @@ impl Session {
     /// Whether the client has yet to log in.
     pub fn awaits_login(&self) -> bool {
         self.interpreter.awaits_login()
-    }
-
-    /// Notes that the other end of the connection is a proxy.
-    pub fn mark_proxied(&mut self) {
-        self.is_proxied = true;
-    }
-
-    /// Whether that was noted, or the input began with the header of the PROXY protocol.
-    pub fn is_proxied(&self) -> bool {
-        self.is_proxied
     }
 
     /// Sets the **stamp** of the input that follows: a monotonic time at which the client had not given it up.

@@ -14,7 +14,6 @@ use super::blocked::{Blocked, Unanswered};
 use super::combine::{Combination, Combined};
 use super::overdue::{Delay, Started};
 use super::probation::Probation;
-use super::stock::{Stock, popped};
 use super::watches::{Renewal, Watches, invites_resend};
 use super::window::Window;
 use crate::NodeInfo;
@@ -33,6 +32,10 @@ const KEPT_ENTRIES: usize = 64;
 
 const WARMED_ENTRIES: usize = 4;
 
+/// A pipeline is behind once more than so many entries wait, and the first has for so long.
+const SHORT_ENTRIES: usize = 16;
+const BEHIND_US: u64 = 100_000;
+
 pub(super) struct Entry {
     pub command: &'static str,
     pub work: Work,
@@ -47,6 +50,10 @@ pub(super) struct Entry {
 }
 
 impl Entry {
+    pub fn plan(&self) -> Option<&Plan> {
+        if let Work::Run(plan, _) = &self.work { Some(plan) } else { None }
+    }
+
     fn steps(&self) -> u32 {
         if let Work::Run(plan, _) = &self.work { plan.steps().len() as u32 } else { 0 }
     }
@@ -85,8 +92,6 @@ pub(super) struct Pipeline {
     started: Option<Started>,
     /// Set while the entry at the front is a blocking command that has started.
     pub blocked: Option<Box<Blocked>>,
-    /// Set from the read that precedes several blocking pops until they start.
-    pub stock: Option<Stock>,
     /// See [`Session::refuse_writes`](crate::Session::refuse_writes).
     pub refusal: Option<&'static str>,
     subscriber: Option<Subscriber>,
@@ -104,6 +109,10 @@ impl Pipeline {
     /// Whether a long transaction could start now. Reading more input first would only delay it.
     pub fn is_ready(&self) -> bool {
         self.running == 0 && self.window.is_wide() && self.queue.len() >= self.window.units()
+    }
+
+    pub fn is_behind(&self, node: &dyn NodeInfo) -> bool {
+        self.queue.len() > SHORT_ENTRIES && node.monotonic_us() >= self.queue[0].stamp_us + BEHIND_US
     }
 
     pub fn runs_a_block(&self) -> bool {
@@ -195,7 +204,7 @@ impl Pipeline {
         self.warm_ahead();
         let entry = self.queue.pop_front().expect("there is an entry to answer");
         self.size_bytes -= entry.size_bytes;
-        (self.guarding, self.stock) = (Watches::default(), None);
+        self.guarding = Watches::default();
         self.probation.on_ended(false);
         if self.queue.is_empty() {
             self.queue.shrink_to(KEPT_ENTRIES);
@@ -276,7 +285,13 @@ impl Pipeline {
 
     /// Starts the plan at the front. `None` if it goes on as a [`Blocked`] command.
     fn start_plan(&mut self, node: &dyn NodeInfo) -> Option<Request> {
-        let request = if self.queue[0].may_block() { self.start_blocking(node)? } else { self.start(node) };
+        if let Work::Run(plan, _) = &mut self.queue[0].work
+            && plan.waiting.is_some()
+        {
+            self.blocked = Blocked::new(std::mem::take(plan), node.monotonic_us()).map(Box::new);
+            return None;
+        }
+        let request = self.start(node);
         self.queue.iter_mut().take(self.running).for_each(|entry| entry.read_time(node));
         if self.queue.iter().take(self.running).any(Entry::is_watch) {
             self.watch_sent_us = node.monotonic_us();
@@ -306,7 +321,7 @@ impl Pipeline {
 
     fn start(&mut self, node: &dyn NodeInfo) -> Request {
         if self.queue.len() > 1
-            && let Some(Combined { entries, transaction }) = self.combine(0, node)
+            && let Some(Combined { entries, transaction }) = self.combine(node)
         {
             self.running = entries;
             return Request::Run(transaction.into());
@@ -324,32 +339,25 @@ impl Pipeline {
     }
 
     /// The entries before the first that a refusal makes run alone.
-    pub fn sociable<'a>(&'a self, node: &'a dyn NodeInfo) -> impl Iterator<Item = &'a Entry> {
+    fn sociable<'a>(&'a self, node: &'a dyn NodeInfo) -> impl Iterator<Item = &'a Entry> {
         let is_cleared =
             move |entry: &Entry| entry.plan().is_none_or(|plan| self.probation.clears(plan, node));
         self.queue.iter().take_while(move |entry| !entry.was_refused || is_cleared(entry))
     }
 
-    /// Combines the units at the front, if there are several. Their plans stay, in case they must be sent again. Blocking
-    /// commands may be among the first `stocked` entries.
-    pub fn combine(&mut self, stocked: usize, node: &dyn NodeInfo) -> Option<Combined> {
+    /// Combines the units at the front, if there are several. Their plans stay, in case they must be sent again.
+    fn combine(&mut self, node: &dyn NodeInfo) -> Option<Combined> {
         self.window.widen_if_due(node);
         let mut combination = Combination::new(self.window.units(), !self.watches.is_empty(), node);
-        for (at, entry) in self.sociable(node).enumerate() {
-            let may_block = at >= stocked && entry.may_block();
+        for entry in self.sociable(node) {
             // No blocked reader could get an entry that its own transaction trims.
             let hides_entries = entry.plan().is_some_and(|plan| combination.could_lose_entries_to(plan))
                 && !self.is_behind(node);
-            if entry.only_concerns_node() && self.is_behind(node) {
-                combination.pass();
-            } else if may_block
-                || hides_entries
+            if hides_entries
                 || entry.delay.refusal().is_some()
                 || !combination.add(&entry.work)
+                || entry.is_last
             {
-                break;
-            }
-            if entry.is_last {
                 break;
             }
         }
@@ -365,12 +373,6 @@ impl Pipeline {
                 self.blocked = None;
                 self.window.on_answered(0);
                 self.answer_first(&answer, output);
-            }
-            return;
-        }
-        if let Some(stock) = &mut self.stock {
-            if !stock.on_answer(answer) {
-                self.retry_singly(MAX_MERGED_COMMANDS, answer.is_err());
             }
             return;
         }
@@ -395,20 +397,11 @@ impl Pipeline {
             Ok(Answer::Rejected(Rejection::Failed { position, .. })) => {
                 self.window.on_failed();
                 match self.entry_at(*position) {
-                    // The positions of a blocking command's steps are not those that its reply expects.
-                    0 if self.queue[0].may_block() => self.queue[0].is_last = true,
                     // The first unit saw what it would have seen alone, so its failure is its answer.
                     0 => self.answer_first(answer, output),
                     failed => self.queue[failed - 1].is_last = true,
                 }
             }
-            // A blocking pop has found its keys otherwise than they were counted.
-            Ok(Answer::Rejected(Rejection::Declined { position })) => {
-                let declined = self.entry_at(*position);
-                self.queue[declined.saturating_sub(1)].is_last = true;
-            }
-            // So has a blocking read, and the answer does not say which.
-            Ok(Answer::Stale(_)) if self.queue[0].may_block() => self.queue[(entries - 1) / 2].is_last = true,
             _ => self.retry_singly(entries, answer.is_err()),
         }
     }
@@ -483,16 +476,15 @@ impl Pipeline {
     }
 
     fn answer_batch(&mut self, answers: &[Answer], withdrawn: &[u32], output: &mut Buffer) {
-        let mut passed = Vec::new();
         for (member, answer) in (0..).zip(answers) {
-            while self.queue[0].plan().is_none() {
-                self.pop().write_or_keep(&mut passed, output);
+            while let Work::Reply(text) = &self.queue[0].work {
+                output.tail().extend_from_slice(text);
+                self.pop();
             }
             let answer =
                 if withdrawn.binary_search(&member).is_ok() { Err(withdrawal()) } else { Ok(answer.clone()) };
             self.answer_first(&answer, output);
         }
-        self.put_back(passed, output);
     }
 
     fn answer_merged(
@@ -502,7 +494,7 @@ impl Pipeline {
         withdrawn: &[u32],
         output: &mut Buffer,
     ) {
-        let (mut start, mut passed) = (0, Vec::new());
+        let mut start = 0;
         for _ in 0..entries {
             let end = start + self.queue[0].steps();
             let own = take_before(&mut outputs, end);
@@ -516,19 +508,13 @@ impl Pipeline {
             if let Work::Run(_, ReplyFormat::Command(Shape::Watch(keys))) = &entry.work {
                 self.watches.note(keys, own, self.watch_sent_us);
             }
-            if let Work::Run(plan, format) = &entry.work {
-                let popped = popped(plan, own);
-                format.write_commit_from(
-                    start,
-                    popped.as_ref().map_or(own, |it| it),
-                    &mut entry.writer(output),
-                );
-                start = end;
-            } else {
-                entry.write_or_keep(&mut passed, output);
+            match &entry.work {
+                Work::Run(_, format) => format.write_commit_from(start, own, &mut entry.writer(output)),
+                Work::Reply(text) => output.tail().extend_from_slice(text),
+                _ => unreachable!("no other work shares a transaction"),
             }
+            start = end;
         }
-        self.put_back(passed, output);
     }
 }
 

@@ -23,7 +23,6 @@ impl Session {
             let unit = match self.reader.next() {
                 Ok(Some(raw)) => {
                     if !std::mem::replace(&mut self.has_read_a_request, true) && is_proxy_header(&raw.words) {
-                        self.is_proxied = true;
                         continue;
                     }
                     let command = raw.words.first().and_then(|name| table::find(name));
@@ -67,7 +66,7 @@ impl Session {
     }
 }
 
-/// Version 1 of the PROXY protocol begins with what reads as an inline command. It gets no reply.
+/// Version 1 of the PROXY protocol begins with what reads as an inline command. It is ignored, and gets no reply.
 fn is_proxy_header(words: &[&[u8]]) -> bool {
     matches!(words, [b"PROXY", b"TCP4" | b"TCP6" | b"UNKNOWN", ..])
 }

@@ -9,7 +9,7 @@ use super::{Phase, RequestId, Session};
 impl Session {
     /// Whether a blocking command has begun.
     pub fn is_blocking(&self) -> bool {
-        self.pipeline.blocked.is_some() || self.pipeline.runs_pops()
+        self.pipeline.blocked.is_some()
     }
 
     /// Whether its first command has made a [`Request::Wait`](super::Request::Wait), and has not been answered.

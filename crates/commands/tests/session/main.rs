@@ -1,7 +1,7 @@
 //! Sessions, driven through their public interface against a database in memory.
 
+mod blocking;
 mod bounds;
-mod catching_up;
 mod channels;
 mod fetching;
 mod guesses;

@@ -178,7 +178,18 @@ fn connect(frontend: &mut Clients<Node>, input: &str) {
     let (mut session, (permit, counted)) = (Session::new(1), Default::default());
     session.receive(input.as_bytes());
     let serial = frontend.traffic.connections_opened;
-    frontend.adopt(Accepted { socket: Sink::default(), session, serial, opened_us: 0, permit, counted }, 0);
+    frontend.adopt(
+        Accepted {
+            socket: Sink::default(),
+            session,
+            serial,
+            opened_us: 0,
+            is_behind_proxy: false,
+            permit,
+            counted,
+        },
+        0,
+    );
 }
 
 #[test]
@@ -477,10 +488,7 @@ fn a_write_behind_late_replies_starts_only_if_its_client_has_stayed_to_acknowled
         (true, false, 1_600_000, 0),
     ] {
         let mut frontend = clients();
-        connect(
-            &mut frontend,
-            "CLIENT SETNAME bulk-load\r\nGET k\r\nUNWATCH\r\nGET k\r\nUNWATCH\r\nSET k v\r\n",
-        );
+        connect(&mut frontend, "GET k\r\nUNWATCH\r\nGET k\r\nUNWATCH\r\nSET k v\r\n");
         frontend.clients[0].socket = Sink { is_closed, output: Some(Vec::new()), is_deaf, ..Sink::default() };
         let mut started = take_up(&mut frontend, 1);
         for now_us in [1_500_000, later_us] {

@@ -9,16 +9,17 @@
 //!    that time, and lag by it until the node has kept up for a second.
 //! 3. **Later input.** A close follows all input. So while replies flow, the commands that wait share the stamp of the newest input.
 //!    This keeps a connection that many callers share from being refused for the length of its queue.
-//! 4. **Renewal.** This is only for a **bulk load**, which [says so](BULK_LOAD_NAME), because a proxy acknowledges for a client
-//!    that it has lost, and any connection may have one. A closed socket acknowledges no data. So an acknowledged reply advances
-//!    the stamps of the commands that wait, to the time at which it was sent. This lets a long pipeline finish. But:
+//! 4. **Renewal.** A closed socket acknowledges no data. So an acknowledged reply advances the stamps of the commands that
+//!    wait, to the time at which it was sent. This lets a long pipeline finish. But:
 //!    - A socket that is half closed, or closed only by TLS, does acknowledge. Its close arrives like input, so no stamp is
 //!      renewed past that of the next unread byte.
-//!    - A load may have more input than a node can hold. It is renewed until a close is seen.
+//!    - A **bulk load** may have more input than a node can hold. It is renewed until a close is seen.
 //!    - A command that has waited for [`MAX_AGE_US`] while no reply went out is never renewed. That is when clients give up.
-//!    - The connections of a known proxy are never renewed.
+//!    - A proxy acknowledges for a client that it has lost, unless it is set up to close then. So nothing is renewed on a node
+//!      that is [told of such a proxy](crate::Accepted::is_behind_proxy).
 //!
-//! Evidence that is missing or late can only cause a refusal. `journal/stamps.md` has the proof, and its limits.
+//! Evidence that is missing or late can only cause a refusal. `journal/stamps.md` has the proof and its limits, and
+//! `journal/progress-not-age.md` the reason for rule 4.
 
 #[cfg(test)]
 mod tests;
@@ -40,9 +41,6 @@ const STALL_US: u64 = 1_000_000;
 
 /// How long a sender gets to empty its buffers once the node reads again.
 const SETTLE_US: u64 = 1_000_000;
-
-/// How a bulk load's name begins. Libraries set a name again on each new connection, and any server accepts one.
-pub(crate) const BULK_LOAD_NAME: &str = "bulk-load";
 
 /// A load that is this far ahead of the node may have more input than that can hold.
 pub(crate) const BULK_BYTES: usize = 1 << 20;

@@ -32,8 +32,6 @@ pub(crate) struct Arrival {
     pub stream: Channel,
     /// A time before it reached this machine.
     pub opened_us: u64,
-    /// It began with the header of the PROXY protocol.
-    pub is_proxied: bool,
 }
 
 /// A connection that no frontend has yet.
@@ -118,7 +116,7 @@ mod tests {
         let _awaited = vec![newcomers.permit(); MAX_AWAITED];
         let stream =
             Channel { tcp: TcpStream::connect(listener.local_addr().unwrap()).unwrap(), cipher: None };
-        let arrival = Arrival { stream, opened_us: 0, is_proxied: false };
+        let arrival = Arrival { stream, opened_us: 0 };
         newcomers.park(Newcomer { arrival, serial: 0, arrived_us: 0, counted: Arc::default() });
         newcomers.overload.note(500_000);
         assert!(newcomers.admit(500_000).is_some(), "it is still parked");

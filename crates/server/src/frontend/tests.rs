@@ -81,7 +81,7 @@ fn dial(node: &Node, now_us: u64) -> (TcpStream, Newcomer) {
     let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let tcp = listener.accept().unwrap().0;
     tcp.set_nonblocking(true).unwrap();
-    let arrival = Arrival { stream: Channel { tcp, cipher: None }, opened_us: now_us, is_proxied: false };
+    let arrival = Arrival { stream: Channel { tcp, cipher: None }, opened_us: now_us };
     (stream, node.frontends.register(arrival, now_us))
 }
 

@@ -121,14 +121,12 @@ impl FrontendHost {
 
     /// Registers a connection with the poller under `key`, and gives it a session.
     pub fn accept(&self, newcomer: Newcomer, permit: Permit, key: usize) -> io::Result<Accepted<Socket>> {
-        let Newcomer { arrival: Arrival { stream, opened_us, is_proxied }, serial, counted, .. } = newcomer;
-        let mut session = self.sessions.open_session(serial, stream.tcp.local_addr().ok());
-        if is_proxied || self.sessions.membership.config.behind_proxy {
-            session.mark_proxied();
-        }
+        let Newcomer { arrival: Arrival { stream, opened_us }, serial, counted, .. } = newcomer;
+        let session = self.sessions.open_session(serial, stream.tcp.local_addr().ok());
+        let is_behind_proxy = self.sessions.membership.config.behind_proxy;
         let mut socket = Socket::new(stream, &self.registry, Token::Client(key), serial)?;
         socket.hung_up = tcp_state::is_closed(&socket);
-        Ok(Accepted { socket, session, serial, opened_us, permit, counted })
+        Ok(Accepted { socket, session, serial, opened_us, is_behind_proxy, permit, counted })
     }
 }
 

@@ -170,7 +170,7 @@ async fn accept(listener: &TcpListener) -> TcpStream {
 
 /// Reads the header by which a proxy announces itself before a TLS handshake, and returns whether there was one.
 ///
-/// Anybody may send it. Its addresses are ignored, and it only makes the node stricter.
+/// Anybody may send it. Its addresses are ignored, and it changes nothing.
 pub(crate) async fn skip_proxy_header(tcp: &mut TcpStream) -> io::Result<bool> {
     const START: &[u8] = b"PROXY ";
     let (mut header, mut taken) = ([0; PROXY_HEADER_BYTES], 0);

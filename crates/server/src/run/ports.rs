@@ -236,7 +236,9 @@ fn explain(why: Rejection) -> Vec<u8> {
 }
 
 async fn refuse_client(mut tcp: TcpStream, keys: Option<Arc<Keys>>) -> io::Result<()> {
-    _ = keys.is_some() && preauth::skip_proxy_header(&mut tcp).await?;
+    if keys.is_some() {
+        preauth::skip_proxy_header(&mut tcp).await?;
+    }
     let mut stream = preauth::secure(keys.as_deref(), Port::Users, tcp, explain).await?;
     stream.write_all(format!("-REFUSED this node {STILL_OPENING}\r\n").as_bytes()).await?;
     stream.shutdown().await?;
@@ -252,14 +254,16 @@ async fn admit_client(
 ) -> io::Result<()> {
     let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
     // Without TLS, the session finds such a header.
-    let is_proxied = keys.is_some() && preauth::skip_proxy_header(&mut tcp).await?;
+    if keys.is_some() {
+        preauth::skip_proxy_header(&mut tcp).await?;
+    }
     let mut stream = preauth::secure(keys.as_deref(), Port::Users, tcp, explain).await?;
     // It is told so here, where it still counts against the port's limit.
     if frontends.is_full() {
         stream.write_all(b"-ERR max number of clients reached\r\n").await?;
         return stream.flush().await;
     }
-    frontends.admit(Arrival { stream: Channel::detach(stream)?, opened_us, is_proxied });
+    frontends.admit(Arrival { stream: Channel::detach(stream)?, opened_us });
     Ok(())
 }
 

@@ -33,6 +33,12 @@ pub(super) enum Outcome {
     },
 }
 
+/// When a client counts as gone that a proxy has lost at `left_us`: once the replies, which that goes on taking, first pause or end.
+pub(super) fn stalled_us(left_us: u64, replies_us: impl Iterator<Item = u64>) -> u64 {
+    replies_us
+        .fold(left_us, |last_us, at_us| if at_us < last_us + LATE_US { last_us.max(at_us) } else { last_us })
+}
+
 /// `logs` has the writes in each key's last value.
 pub(super) fn check(history: &[Operation], logs: &[Vec<usize>]) -> CheckResult {
     check_outcomes(history, logs)?;
@@ -143,6 +149,14 @@ mod tests {
 
     fn answered(second: u64, length: usize) -> Outcome {
         Outcome::Answered { at_us: second * SECOND_US, lengths: vec![length] }
+    }
+
+    #[test]
+    fn a_proxy_excuses_its_lost_client_only_until_the_replies_pause() {
+        let stalled_s = |replies_s: &[u64]| {
+            stalled_us(5 * SECOND_US, replies_s.iter().map(|s| s * SECOND_US)) / SECOND_US
+        };
+        assert_eq!([stalled_s(&[1, 4]), stalled_s(&[4, 8, 9]), stalled_s(&[1, 6, 8, 11, 12])], [5, 5, 8]);
     }
 
     #[test]

@@ -44,7 +44,8 @@ pub(super) struct Frontend {
     clients: Clients<Node>,
     /// Its connections, with their keys.
     accepted: Vec<(usize, SharedTcp)>,
-    pub accept_queue: Vec<(NodeSocket, SharedTcp)>,
+    /// Each with whether `behind_proxy` holds for it.
+    pub accept_queue: Vec<(NodeSocket, SharedTcp, bool)>,
     /// The requests at the replica, with the frontend's ticket and the world's.
     submitted: Vec<(Ticket, Ticket)>,
     polled_us: u64,
@@ -134,12 +135,15 @@ impl Frontend {
 
     fn accept(&mut self, now_us: u64) {
         let opened_us = std::mem::replace(&mut self.polled_us, now_us);
-        for (mut socket, tcp) in self.accept_queue.drain(..) {
+        for (mut socket, tcp, is_behind_proxy) in self.accept_queue.drain(..) {
             self.accepted.push((self.clients.vacant_key(), tcp));
             socket.on_ready();
             let (serial, (permit, counted)) = (self.accepted.len() as u64, Default::default());
             let session = Session::new(serial);
-            self.clients.adopt(Accepted { socket, session, serial, opened_us, permit, counted }, now_us);
+            self.clients.adopt(
+                Accepted { socket, session, serial, opened_us, is_behind_proxy, permit, counted },
+                now_us,
+            );
         }
     }
 

@@ -65,11 +65,20 @@ pub struct Sessions {
 impl Sessions {
     /// Opens a connection. It has ended already if the node is down.
     pub fn connect(&mut self, world: &World, node: NodeId) -> Connection {
+        self.open(world, node, false)
+    }
+
+    /// The same, but the node treats it as with `behind_proxy = true`.
+    pub fn connect_behind_proxy(&mut self, world: &World, node: NodeId) -> Connection {
+        self.open(world, node, true)
+    }
+
+    fn open(&mut self, world: &World, node: NodeId, is_behind_proxy: bool) -> Connection {
         let client = Client::default();
         let socket = NodeSocket::new(client.tcp.clone());
         self.follow_processes(world);
         if let Some(frontend) = self.frontends.get_mut(&node) {
-            frontend.accept_queue.push((socket, client.tcp.clone()));
+            frontend.accept_queue.push((socket, client.tcp.clone(), is_behind_proxy));
         }
         self.clients.push(client);
         Connection(self.clients.len() - 1)

@@ -21,29 +21,30 @@ const KEYS: usize = 12;
 /// How many clients are connected at once.
 const CLIENTS: usize = 4;
 
+/// What lies between a client and its node. A proxy here never passes on the loss of its client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Route {
+    Direct,
+    /// A proxy, and the node has `behind_proxy = true`.
+    DistrustedProxy,
+    /// A proxy, and the node has the default settings.
+    HidingProxy,
+}
+
 struct Client {
     connection: Connection,
     node: NodeId,
     /// All its requests are `ASYNC` units.
     is_async: bool,
-    is_proxied: bool,
-    /// It calls itself a bulk load. All do, but those behind a proxy that the node is not told of.
-    is_named: bool,
+    route: Route,
     requests: Vec<Request>,
     left_us: Option<u64>,
-}
-
-impl Client {
-    /// Those to its requests, and not to its name.
-    fn replies<'a>(&self, sessions: &'a Sessions) -> &'a [super::Reply] {
-        sessions.replies(self.connection).get(usize::from(self.is_named)..).unwrap_or_default()
-    }
 }
 
 pub(crate) struct Workload {
     rng: Rng,
     sessions: Sessions,
-    /// With 0, no direct client that stays may be refused for its age.
+    /// With 0, no client that stays may be refused for its age, unless `behind_proxy` is set.
     fault_percent: u64,
     has_outages: bool,
     clients: Vec<Client>,
@@ -80,10 +81,20 @@ impl Workload {
         }
         let logs = self.settle(world)?;
         for client in &self.clients {
-            let replies = client.replies(&self.sessions);
+            let replies = self.sessions.replies(client.connection);
             requests::note_outcomes(&client.requests, client.is_async, replies, &mut self.history)?;
+            if let (Route::HidingProxy, Some(left_us)) = (client.route, client.left_us) {
+                let stalled_us = audit::stalled_us(left_us, replies.iter().map(|reply| reply.at_us));
+                for request in &client.requests {
+                    self.history[request.number]
+                        .abandoned_us
+                        .iter_mut()
+                        .for_each(|at_us| *at_us = stalled_us);
+                }
+            }
             let late = replies.iter().find(|reply| reply.text.contains("without a token"));
-            let may_be_late = self.fault_percent > 0 || client.is_proxied || client.left_us.is_some();
+            let may_be_late =
+                self.fault_percent > 0 || client.route == Route::DistrustedProxy || client.left_us.is_some();
             ensure!(
                 late.is_none() || may_be_late,
                 Invariant::Liveness,
@@ -110,29 +121,25 @@ impl Workload {
 
     fn is_waiting(&self, client: &Client) -> bool {
         let awaited = client.requests.iter().map(|request| request.replies).sum();
-        self.is_present(client) && client.replies(&self.sessions).len() < awaited
+        self.is_present(client) && self.sessions.replies(client.connection).len() < awaited
     }
 
     fn connect(&mut self, world: &mut World) {
         let node = any_node(&mut self.rng, world);
-        let connection = self.sessions.connect(world, node);
         let (is_async, is_proxied) = (self.rng.percent(20), self.rng.percent(25));
-        let is_named = !is_proxied || self.clients.len().is_multiple_of(2);
-        if is_proxied && is_named {
+        let route = match is_proxied {
+            false => Route::Direct,
+            true if self.clients.len().is_multiple_of(2) => Route::HidingProxy,
+            true => Route::DistrustedProxy,
+        };
+        let connection = match route {
+            Route::DistrustedProxy => self.sessions.connect_behind_proxy(world, node),
+            _ => self.sessions.connect(world, node),
+        };
+        if route == Route::HidingProxy {
             self.sessions.send(connection, "PROXY UNKNOWN\r\n");
         }
-        if is_named {
-            self.sessions.send(connection, "CLIENT SETNAME bulk-load\r\n");
-        }
-        self.clients.push(Client {
-            connection,
-            node,
-            is_async,
-            is_proxied,
-            is_named,
-            requests: Vec::new(),
-            left_us: None,
-        });
+        self.clients.push(Client { connection, node, is_async, route, requests: Vec::new(), left_us: None });
     }
 
     /// A client that waits may give up, and seldom sends more.
@@ -142,7 +149,8 @@ impl Workload {
         let connection = client.connection;
         if is_waiting && self.rng.percent(4) {
             let direct = [Leaving::Closes, Leaving::HalfCloses, Leaving::ClosesTls, Leaving::LosesLink];
-            let leaving = if client.is_proxied { Leaving::StaysOpen } else { self.rng.pick(&direct) };
+            let leaving =
+                if client.route == Route::Direct { self.rng.pick(&direct) } else { Leaving::StaysOpen };
             world.trace(client.node, Topic::Fault, || format!("{connection:?} {leaving:?}"));
             self.sessions.leave(connection, leaving);
             client.left_us = Some(now_us);

@@ -401,7 +401,6 @@ fn a_long_pipeline_of_scripts_locks_no_healthy_key() {
     }
 }
 
-/// Blocking pops share a transaction once their pipeline is 0.1 s behind.
 fn pops_with_a_pause(ago_ms: u64) -> TestResult<Stage> {
     let pushes = ["b", "a"].map(|key| format!("RPUSH {key}{}\r\n", " x".repeat(30))).concat();
     let mut stage = Stage::sending("s1b", &(pushes + &"BLPOP b 0\r\nBLPOP a 0\r\n".repeat(30)), ago_ms)?;
@@ -409,39 +408,18 @@ fn pops_with_a_pause(ago_ms: u64) -> TestResult<Stage> {
 }
 
 #[test]
-fn a_withdrawn_pop_is_refused_and_takes_nothing() -> TestResult {
-    let mut was_partial = false;
+fn a_pipelined_pop_outlasts_a_pause_of_another_shard() -> TestResult {
     for ago_ms in (28..128).step_by(LINK_MS as usize) {
         let mut stage = pops_with_a_pause(ago_ms)?;
-        stage.run(6_000)?;
+        stage.run(4_000)?;
         let replies = stage.sessions.replies(stage.client);
-        ensure(replies.len() == 62, (ago_ms, replies.len(), replies.last()))?;
         let popped =
             ["*2 $1 b", "*2 $1 a"].map(|key| replies.iter().filter(|it| it.text.starts_with(key)).count());
+        ensure(replies.len() == 62 && popped == [30; 2], (ago_ms, popped, replies.last()))?;
         let left = [stage.ask("s1c", "LLEN b")?, stage.ask("s1c", "LLEN a")?];
-        ensure(left == popped.map(|count| format!(":{}", 30 - count)), (ago_ms, popped, &left))?;
-        was_partial |= popped[0] < 30 && popped[1] == 30;
+        ensure(left == [":0"; 2], (ago_ms, left))?;
     }
-    ensure(was_partial, "no pop was withdrawn")
-}
-
-#[test]
-fn pops_share_transactions_again_once_their_shard_is_back() {
-    let mut stage = pops_with_a_pause(36).unwrap();
-    stage.run(4_000).unwrap();
-    assert_eq!(stage.sessions.replies(stage.client).len(), 62, "the pops run one by one");
-}
-
-/// An open bug: `journal/bugs/withdrawn-pop-is-refused-early.md`.
-#[test]
-#[should_panic(expected = "a pop was refused")]
-fn a_pipelined_pop_outlasts_a_pause_of_another_shard() {
-    for ago_ms in (28..128).step_by(LINK_MS as usize) {
-        let mut stage = pops_with_a_pause(ago_ms).unwrap();
-        stage.run(6_000).unwrap();
-        let replies = stage.sessions.replies(stage.client);
-        assert!(!replies.iter().any(|reply| reply.text.starts_with("-REFUSED")), "a pop was refused");
-    }
+    Ok(())
 }
 
 /// `f` lies on the shard of `b`, until it moves to the failing one.

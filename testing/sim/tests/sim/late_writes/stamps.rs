@@ -8,7 +8,6 @@ use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
 const SECOND_US: u64 = 1_000_000;
 const WRITE: &str = "SET fare old\r\n";
-const BULK_LOAD: &str = "CLIENT SETNAME bulk-load\r\n";
 
 struct Stage {
     cluster: TestCluster,
@@ -45,20 +44,20 @@ impl Stage {
         Ok(self.sessions.run(&mut self.cluster.world, for_us)?)
     }
 
-    /// As [`Self::stays_after`], for a bulk load, which has the weakest guards.
-    fn never_lands_after(mut self, after_us: u64, input: &str, leaving: Leaving) -> TestResult {
-        self.sessions.send(self.client, BULK_LOAD);
-        self.stays_after(after_us, input, leaving)
-    }
-
-    fn behind_known_proxy() -> TestResult<Self> {
+    fn declared_proxy() -> TestResult<Self> {
         let mut stage = Self::new()?;
         stage.sessions.send(stage.client, "PROXY UNKNOWN\r\n");
         Ok(stage)
     }
 
+    fn behind_proxy() -> TestResult<Self> {
+        let mut stage = Self::new()?;
+        stage.client = stage.sessions.connect_behind_proxy(&stage.cluster.world, node("s0b")?);
+        stage.run(5 * SECOND_US).map(|()| stage)
+    }
+
     /// The client sends `input`, and soon leaves. Another sets the fare `after_us` later, and that must stay.
-    fn stays_after(mut self, after_us: u64, input: &str, leaving: Leaving) -> TestResult {
+    fn never_lands_after(mut self, after_us: u64, input: &str, leaving: Leaving) -> TestResult {
         self.sessions.send(self.client, input);
         self.run(SECOND_US / 10)?;
         self.sessions.leave(self.client, leaving);
@@ -76,9 +75,8 @@ impl Stage {
         self.never_lands_after(2_200_000, input, leaving)
     }
 
-    /// The client sends `input` as a bulk load, which takes over four seconds, and gets no error.
+    /// The client sends `input`, which takes over four seconds, and gets no error.
     fn never_refuses(mut self, input: &str) -> TestResult {
-        let input = &format!("{BULK_LOAD}{input}");
         let began_us = self.cluster.world.now_us();
         self.sessions.send(self.client, input);
         self.run(30 * SECOND_US)?;
@@ -146,7 +144,7 @@ fn input_that_a_full_node_has_kept_at_a_proxy_is_old() -> TestResult {
     // The session is full for as long as the reads last, and takes a little more input after each.
     let filler = (slow_reads(1) + &"PING\r\n".repeat(100) + &padding(1)).repeat(250);
     let input = format!("{filler}{}{WRITE}", padding(700));
-    Stage::behind_known_proxy()?.never_lands(&input, Leaving::StaysOpen)
+    Stage::behind_proxy()?.never_lands(&input, Leaving::StaysOpen)
 }
 
 #[test]
@@ -174,26 +172,21 @@ fn no_stamp_is_renewed_after_a_stall() -> TestResult {
 }
 
 #[test]
-fn no_stamp_is_renewed_by_a_proxy() -> TestResult {
-    Stage::behind_known_proxy()?.never_lands(&(slow_reads(250) + WRITE), Leaving::StaysOpen)
+fn no_stamp_is_renewed_if_behind_proxy_is_set() -> TestResult {
+    ["", "CLIENT SETNAME bulk-load\r\n", "PROXY UNKNOWN\r\n"].into_iter().try_for_each(|first| {
+        Stage::behind_proxy()?.never_lands(&format!("{first}{}{WRITE}", slow_reads(250)), Leaving::StaysOpen)
+    })
 }
 
 #[test]
-fn only_a_bulk_load_is_renewed() -> TestResult {
-    Stage::new()?.stays_after(2_200_000, &(slow_reads(250) + WRITE), Leaving::StaysOpen)
+fn a_proxy_that_passes_a_loss_on_leaves_no_write_behind() -> TestResult {
+    Stage::declared_proxy()?.never_lands(&(slow_reads(250) + WRITE), Leaving::Closes)
 }
 
-/// Its node sees the same as if the client had left a proxy behind.
 #[test]
-#[should_panic(expected = "a job was refused")]
-fn a_live_clients_long_burst_of_jobs_is_served() {
-    let mut stage = Stage::new().unwrap();
+fn a_live_clients_long_burst_of_jobs_is_served() -> TestResult {
     let add_job = "EVAL \"redis.call('RPUSH', 'jobs', redis.call('XADD', 'events', '*', 'job', 1))\" 0\r\n";
-    stage.sessions.send(stage.client, &add_job.repeat(20_000));
-    stage.run(6 * SECOND_US).unwrap();
-    let error = stage.sessions.replies(stage.client).iter().find(|reply| reply.text.starts_with('-'));
-    assert!(error.is_none_or(|error| error.text.starts_with("-REFUSED")), "{error:?}");
-    assert!(error.is_none(), "a job was refused: {error:?}");
+    Stage::new()?.never_refuses(&add_job.repeat(20_000))
 }
 
 /// Sends a long pipeline and a write, and then a command in each of so many tenths of a second.
@@ -208,18 +201,20 @@ fn shared_connection(mut stage: Stage, tenths: usize) -> TestResult<Stage> {
 
 #[test]
 fn a_write_waits_for_as_long_as_its_client_goes_on_sending() -> TestResult {
-    for new in [Stage::new, Stage::behind_known_proxy] {
+    for new in [Stage::new, Stage::behind_proxy] {
         let stage = shared_connection(new()?, 100)?;
         let reply = stage.sessions.replies(stage.client).get(600).map(|reply| &reply.text[..]);
         ensure(reply == Some("+OK"), reply)?;
-        shared_connection(new()?, 25)?.stays_after(2_200_000, "", Leaving::StaysOpen)?;
     }
-    Ok(())
+    shared_connection(Stage::new()?, 25)?.never_lands("", Leaving::LosesLink)?;
+    shared_connection(Stage::behind_proxy()?, 25)?.never_lands("", Leaving::StaysOpen)
 }
 
 #[test]
 fn a_long_pipeline_is_renewed() -> TestResult {
-    Stage::new()?.never_refuses(&(slow_reads(1) + WRITE).repeat(500))
+    [Stage::new, Stage::declared_proxy]
+        .into_iter()
+        .try_for_each(|new| new()?.never_refuses(&(slow_reads(1) + WRITE).repeat(500)))
 }
 
 /// More than a node reads ahead.
