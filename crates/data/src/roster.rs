@@ -9,7 +9,7 @@ use crate::ShardId;
 
 /// How the list of shards has changed since the cluster was founded. A shard's number is never used again. This is a stored format.
 ///
-/// Each change is a transaction of all active shards, so the rosters of a cluster form one sequence.
+/// Each change is a transaction of all active shards, and fits only the version that it was made from. So the rosters of a cluster form one sequence.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roster {
     /// For each shard after the founding ones, its servers, in the host's own notation. That of a removed one is empty.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use hyper::Method;
-use skein_data::{RosterChange, ShardId};
+use skein_data::{Level, RosterChange, ShardId};
 
 use super::{ClusterStatus, RemoteCluster, ShardStatus, http};
 use crate::Error;
@@ -16,6 +16,13 @@ const PAUSE: Duration = Duration::from_millis(100);
 
 const STILL_NEEDED: &str = "a move or a transaction may still need a shard that is down. If that lasts, start its nodes, \
     if only on empty disks with `skein bootstrap --lost-shard`";
+
+const ONE_AT_A_TIME: &str = "every leader runs release 0.3.0, which cannot add several shards safely; add one at a time, or upgrade first";
+
+/// Whether its leader's addition of several shards names the roster that it replaces.
+fn can_add_several(shard: &ShardStatus) -> bool {
+    shard.leader().and_then(|it| it.status.as_ref()).is_some_and(|it| it.levels.newest >= Level::DATABASES)
+}
 
 impl RemoteCluster {
     /// Waits out failovers, until every shard that is not leaving serves. It brings this handle up to date.
@@ -52,7 +59,12 @@ impl RemoteCluster {
                 || status.shards.iter().filter(|shard| !shard.is_leaving && !gone.contains(&shard.id));
             let any = voters().find(|shard| shard.is_serving());
             let (is_done, proposer) = match *change {
-                RosterChange::Add(first, _) => (self.config.shards.len() > first.into(), any),
+                RosterChange::Add(first, _) if self.config.shards.len() > first.into() => (true, None),
+                RosterChange::Add(_, ref added) if added.len() > 1 && voters().all(|it| it.is_serving()) => {
+                    let upgraded = voters().find(|shard| can_add_several(shard));
+                    (false, Some(upgraded.ok_or_else(|| Error::NotResized(ONE_AT_A_TIME.to_owned()))?))
+                }
+                RosterChange::Add(..) => (false, any),
                 RosterChange::Evict(_) => {
                     (gone.iter().all(|&id| status.shards.get(id.into()).is_none()), any)
                 }

@@ -170,15 +170,19 @@ impl Mover {
         }
         let roster = map.roster_after(change).ok_or(MoveError::OtherRoster)?.into();
         let next = MapChanges { roster, moved: map.moved() }.into();
+        let after = map.roster().version();
         let action = match change {
             RosterChange::Evict(gone) if gone.contains(&cx.me.shard) || !map.is_active(cx.me.shard) => {
                 return Err(MoveError::Invalid);
             }
             RosterChange::Evict(gone) => {
                 let shards = map.active().filter(|shard| !gone.contains(shard)).collect();
-                ControlOp::Evict { next, shards, after: map.roster().version() }
+                ControlOp::Evict { next, shards, after }
             }
-            _ => ControlOp::Resize(next, map.active().collect()),
+            RosterChange::Add(..) => ControlOp::Evict { next, shards: map.active().collect(), after },
+            RosterChange::Leave(_) | RosterChange::Remove(_) => {
+                ControlOp::Resize(next, map.active().collect())
+            }
         };
         let errand = self.next_errand();
         self.resizing = Some(errand);

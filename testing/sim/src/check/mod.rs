@@ -15,6 +15,7 @@ mod order;
 mod owners;
 mod procedures;
 pub(crate) mod replication;
+mod rosters;
 pub(crate) mod scratch;
 mod scripts;
 pub(crate) mod serializability;
@@ -35,6 +36,7 @@ use self::lifetimes::Lifetimes;
 use self::order::Order;
 use self::owners::Owners;
 use self::replication::Replication;
+use self::rosters::Rosters;
 use self::tokens::Tokens;
 use self::verdicts::Verdicts;
 use self::watches::Watches;
@@ -67,6 +69,8 @@ pub enum Invariant {
     Lifetimes,
     /// A reader gets every change once, in an order that rebuilds the data, and a mark respects real time.
     Changes,
+    /// The lists of shards form one sequence, in which no change undoes another.
+    Rosters,
     /// Only a transaction's destinations and its delegate hear of it.
     Genuineness,
     /// Once the faults stop, everything finishes.
@@ -135,6 +139,7 @@ pub(crate) struct Checkers {
     pub order: Order,
     owners: Owners,
     pub replication: Replication,
+    rosters: Rosters,
     pub tokens: Tokens,
     pub verdicts: Verdicts,
     pub watches: Watches,
@@ -154,6 +159,7 @@ impl Checkers {
             order: Order::new(settings),
             owners: Owners::default(),
             replication: Replication::new(settings.slots.shards()),
+            rosters: Rosters::default(),
             tokens: Tokens::new(settings.keep_tokens_ms),
             verdicts: Verdicts::new(settings),
             watches: Watches::default(),
@@ -346,6 +352,7 @@ impl Checkers {
             self.history.on_applied(delivery);
             self.owners.on_delivery(delivery, self.history.calls.len() as Ticket);
             self.order.on_delivery(node.shard, delivery)?;
+            self.rosters.on_delivery(delivery)?;
             if let Some(ticket) = self.history.ticket(delivery.id) {
                 self.abandoned.on_delivery(node.shard, delivery, ticket)?;
             }
