@@ -123,13 +123,13 @@ impl Scheduler {
         if needs_date && progress.is_inherited() && part.has_seen_lifetime() {
             return self.abandon(id, Mark::AbandonedOverdue, env);
         }
+        let (part, timestamp, logged) = (part.clone(), proposed.timestamp, proposed.window);
         if needs_date && self.is_outdated(id, env.cx) {
             return self.abandon(id, Mark::AbandonedOutdated, env);
         }
-        let (part, timestamp) = (part.clone(), proposed.timestamp);
         let window = match needs_date {
             true => self.present_window(id, env.cx),
-            false => self.timekeeper.dating_token(proposed.window),
+            false => self.timekeeper.dating_token(logged),
         };
         let mut skipped = self.run_skipped(id, Run::Vote(timestamp), env);
         skipped.iter_mut().for_each(|applied| applied.settle_alone(&part, window));

@@ -4,17 +4,21 @@
 //! effect before that, this leader has delivered or voted on. If it was delivered before the watch, the walk has seen it. So no lock
 //! on all keys is needed, and a transaction in doubt holds up no other writer.
 //!
+//! The feed is in the order of timestamps, so a script that writes must also agree with every transaction whose timestamp may be lower. One
+//! that is open spoils the list even without a vote, and is then in the way, so that it is abandoned if it stalls. A script that is still
+//! waiting may yet get other steps, but none that write a name which a later script has searched for.
+//!
 //! For a [`Listing::CheckBoth`] a watch also knows when each key goes. A walk has passed through this leader, with the deadlines that it found,
 //! and so has every write since.
 //!
 //! Watches are not logged, and may be dropped at any time. A part that lacks its watch and has no date is abandoned, and its script begins again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use skein_data::script::Listing;
-use skein_data::{Blob, Glob, Op, Part, Space, Timestamp, WalkResult, Write};
+use skein_data::{Blob, Glob, Op, Part, Space, Step, Timestamp, WalkResult, Write};
 
-use super::{Open, Scheduler};
+use super::{LockId, Open, Scheduler};
 use crate::TxnId;
 use crate::context::Context;
 
@@ -39,6 +43,10 @@ pub(super) struct KeyWatches {
     ends_since: u64,
     /// What the ends take, besides `bytes`.
     ends_bytes: usize,
+    /// The highest of the watches' [`confirmed`](Watch::confirmed), including those that have been dropped.
+    confirmed: Timestamp,
+    /// The same for the dropped ones alone.
+    confirmed_of_dropped: Timestamp,
 }
 
 #[derive(Clone, Debug)]
@@ -51,6 +59,8 @@ struct Watch {
     written: BTreeMap<Blob, u64>,
     /// The deadlines that they have had, each with the clock when it was last seen. That of a deletion is 0.
     ends: BTreeMap<(u64, Blob), u64>,
+    /// The highest timestamp of a script that writes, and whose list it has vouched for.
+    confirmed: Timestamp,
 }
 
 fn time_ms(cx: &Context) -> u64 {
@@ -75,6 +85,7 @@ impl KeyWatches {
                         glob: None,
                         written: BTreeMap::new(),
                         ends: BTreeMap::new(),
+                        confirmed: Timestamp::default(),
                     }
                 },
             );
@@ -124,28 +135,72 @@ impl KeyWatches {
         self.unnoted_ms.is_some_and(|at_ms| at_ms <= time_ms(cx))
     }
 
-    /// Returns false if that would take too long.
-    fn note(&mut self, name: &Blob, (is_written, end_ms): (bool, Option<u64>), clock: u64) -> bool {
+    /// Visits the watches whose patterns match `name`. Returns false if that would take too long.
+    fn visit_matching(&mut self, name: &Blob, mut visit: impl FnMut(&mut Watch)) -> bool {
         let mut concerned = self.all.range_mut(..=name.len()).flat_map(|(&length, watches)| {
             let prefix = &name[..length];
             watches.range_mut(Blob::new(prefix)..).take_while(move |(pattern, _)| pattern.starts_with(prefix))
         });
         for (pattern, watch) in concerned.by_ref().take(MAX_MATCHED_BYTES / (NAME_BYTES + name.len())) {
             self.bytes += if watch.glob.is_none() { size_of::<Glob>() } else { 0 };
-            let glob = watch.glob.get_or_insert_with(|| Glob::new(pattern).into());
-            if glob.matches(name) {
-                let is_new = is_written && watch.written.insert(name.clone(), clock).is_none();
-                let has_new_end =
-                    end_ms.is_some_and(|at_ms| watch.ends.insert((at_ms, name.clone()), clock).is_none());
-                self.bytes += usize::from(is_new) * (NAME_BYTES + name.len());
-                self.ends_bytes += usize::from(has_new_end) * (NAME_BYTES + name.len());
+            if watch.glob.get_or_insert_with(|| Glob::new(pattern).into()).matches(name) {
+                visit(watch);
             }
         }
         concerned.next().is_none()
     }
 
+    /// Returns false if that would take too long.
+    fn note(&mut self, name: &Blob, (is_written, end_ms): (bool, Option<u64>), clock: u64) -> bool {
+        let (mut new_names, mut new_ends) = (0, 0);
+        let is_complete = self.visit_matching(name, |watch| {
+            new_names += usize::from(is_written && watch.written.insert(name.clone(), clock).is_none());
+            new_ends += usize::from(
+                end_ms.is_some_and(|at_ms| watch.ends.insert((at_ms, name.clone()), clock).is_none()),
+            );
+        });
+        self.bytes += new_names * (NAME_BYTES + name.len());
+        self.ends_bytes += new_ends * (NAME_BYTES + name.len());
+        is_complete
+    }
+
+    /// Whether what has been delivered since a check's search began leaves it true.
+    fn vouches_for(&self, listing: &Listing, cx: &Context) -> bool {
+        let Some((pattern, since, names)) = listing.checked() else { return true };
+        let watch = self.all.get(&Glob::prefix(pattern).len()).and_then(|watches| watches.get(pattern));
+        let Some(watch) = watch.filter(|watch| watch.began <= *since) else { return false };
+        let may_have_come =
+            watch.written.iter().any(|(name, clock)| clock >= since && !is_among(names, name));
+        let may_have_gone = || {
+            let mut ended = watch.ends.iter().take_while(|((end_ms, _), _)| *end_ms <= time_ms(cx));
+            ended.any(|((_, name), seen)| seen >= since && is_among(names, name))
+                || *since < self.ends_since
+                || self.has_missed_deadline(cx)
+        };
+        !(may_have_come || (matches!(listing, Listing::CheckBoth { .. }) && may_have_gone()))
+    }
+
+    fn on_confirmed(&mut self, part: &Part, timestamp: Timestamp) {
+        self.confirmed = self.confirmed.max(timestamp);
+        for (pattern, ..) in part.listings().filter_map(|(_, listing)| listing.checked()) {
+            let watch = self.all.get_mut(&Glob::prefix(pattern).len()).and_then(|it| it.get_mut(pattern));
+            watch.into_iter().for_each(|watch| watch.confirmed = watch.confirmed.max(timestamp));
+        }
+    }
+
+    /// Whether a script with a timestamp above `floor` may have searched for a name that `part` writes.
+    #[inline]
+    pub fn has_listed_after(&mut self, floor: Timestamp, part: &Part) -> bool {
+        self.confirmed > floor
+            && data_writes(part).any(|step| {
+                let mut latest = self.confirmed_of_dropped;
+                !self.visit_matching(&step.key.name, |watch| latest = latest.max(watch.confirmed))
+                    || latest > floor
+            })
+    }
+
     pub fn clear(&mut self) {
-        *self = Self::default();
+        *self = Self { confirmed: self.confirmed, confirmed_of_dropped: self.confirmed, ..Self::default() };
     }
 }
 
@@ -164,48 +219,77 @@ impl Scheduler {
         }
     }
 
-    /// Whether a key may match a pattern of the transaction's scripts and be unknown to them, or have gone unnoticed.
-    pub(super) fn may_have_wrong_list(&self, id: TxnId, cx: &mut Context) -> bool {
-        let Open { part, proposed, .. } = &self.open[&id];
+    /// Whether no key can match a pattern of the transaction's scripts and be unknown to them, or have gone unnoticed.
+    pub(super) fn confirm_lists(&mut self, id: TxnId, cx: &mut Context) -> bool {
+        let Self { open: all, conflicts, key_watches, slots, .. } = self;
+        let Open { part, proposed, lock, .. } = &all[&id];
         if !part.has_listed_keys() {
-            return false;
+            return true;
         }
-        cx.count_steps(self.open.len());
+        cx.count_steps(all.len());
+        // Only a transaction that writes has a place in the feed.
+        let place = (!part.is_cross_shard_read).then(|| conflicts.floor(*lock));
         // The end of one that is being abandoned comes before this one's date in the log.
-        let voted = self.open.iter().filter(|&(&other, open)| {
-            other != id && self.conflicts.has_voted(open.lock) && !open.progress.is_ending()
+        let rivals = all.iter().filter(|&(&other, open)| {
+            let may_precede = conflicts.has_voted(open.lock) || Some(conflicts.floor(open.lock)) <= place;
+            other != id && may_precede && !open.progress.is_ending()
         });
-        let mut may_flush = false;
-        let steps =
-            voted.flat_map(|(_, open)| &open.part.steps).inspect(|step| may_flush |= step.op == Op::Flush);
-        let written = steps.filter(|step| step.op.writes() && step.key.space == Space::Data);
-        let (mut undelivered, mut endangered) = (BTreeSet::new(), BTreeSet::new());
-        for step in written {
-            undelivered.extend(step.op.may_create().then_some(&step.key.name[..]));
-            if !matches!(step.op, Op::Set(_) | Op::Append(_) | Op::Increment(_) | Op::Add(_)) {
-                endangered.insert(&step.key.name);
+        let (rivals, mut spoilers) = (Undelivered::new(rivals.map(|(_, open)| open)), Vec::new());
+        let holds = part.listings().all(|(key, listing)| {
+            spoilers.extend(rivals.spoilers(listing));
+            let misses_shards =
+                key.space == Space::All && slots.ownership.has_shards_beyond(&proposed.destinations);
+            spoilers.is_empty() && !misses_shards && key_watches.vouches_for(listing, cx)
+        });
+        spoilers.into_iter().for_each(|lock| conflicts.note_spoiled_list(lock));
+        if let Some(place) = place.filter(|_| holds) {
+            key_watches.on_confirmed(part, place);
+        }
+        holds
+    }
+}
+
+/// What some open transactions may do to the set of names, and their locks.
+#[derive(Default)]
+struct Undelivered<'a> {
+    created: BTreeMap<&'a [u8], LockId>,
+    endangered: BTreeMap<&'a [u8], LockId>,
+    flush: Option<LockId>,
+}
+
+impl<'a> Undelivered<'a> {
+    fn new(all: impl Iterator<Item = &'a Open>) -> Self {
+        let mut found = Self::default();
+        for Open { part, lock, .. } in all {
+            found.flush = found.flush.or(part.flushes().then_some(*lock));
+            for Step { key, op, .. } in data_writes(part) {
+                found.created.extend(op.may_create().then_some((&key.name[..], *lock)));
+                if !matches!(op, Op::Set(_) | Op::Append(_) | Op::Increment(_) | Op::Add(_)) {
+                    found.endangered.insert(&key.name, *lock);
+                }
             }
         }
-        part.listings().any(|(key, listing)| {
-            let Some((pattern, since, names)) = listing.checked() else { return false };
-            let (glob, prefix) = (Glob::new(pattern), Glob::prefix(pattern));
-            let is_unlisted = |name: &[u8]| names.binary_search_by(|it| it[..].cmp(name)).is_err();
-            let watch = self.key_watches.all.get(&prefix.len()).and_then(|watches| watches.get(pattern));
-            let Some(watch) = watch.filter(|watch| watch.began <= *since) else { return true };
-            let mut undelivered = undelivered.range(prefix..).take_while(|name| name.starts_with(prefix));
-            let may_have_gone = || {
-                let mut ended = watch.ends.iter().take_while(|((end_ms, _), _)| *end_ms <= time_ms(cx));
-                let has_ended = ended.any(|((_, name), seen)| seen >= since && !is_unlisted(name));
-                let may_end = may_flush || names.iter().any(|name| endangered.contains(name));
-                has_ended
-                    || may_end
-                    || *since < self.key_watches.ends_since
-                    || self.key_watches.has_missed_deadline(cx)
-            };
-            (matches!(listing, Listing::CheckBoth { .. }) && may_have_gone())
-                || (key.space == Space::All && self.slots.ownership.has_shards_beyond(&proposed.destinations))
-                || watch.written.iter().any(|(name, clock)| clock >= since && is_unlisted(name))
-                || undelivered.any(|name| glob.matches(name) && is_unlisted(name))
-        })
+        found
     }
+
+    /// For each way in which they may make a check false, the lock of one that does so.
+    fn spoilers(&self, listing: &Listing) -> Vec<LockId> {
+        let Some((pattern, _, names)) = listing.checked() else { return Vec::new() };
+        let (glob, prefix) = (Glob::new(pattern), Glob::prefix(pattern));
+        let created = self.created.range(prefix..).take_while(|(name, _)| name.starts_with(prefix));
+        let unlisted = created.filter(|(name, _)| glob.matches(name) && !is_among(names, name));
+        let mut locks = Vec::from_iter(unlisted.map(|(_, lock)| *lock));
+        if matches!(listing, Listing::CheckBoth { .. }) {
+            locks.extend(names.iter().filter_map(|name| self.endangered.get(&name[..])).chain(&self.flush));
+        }
+        locks
+    }
+}
+
+fn data_writes(part: &Part) -> impl Iterator<Item = &Step> {
+    part.steps.iter().filter(|step| step.op.writes() && step.key.space == Space::Data)
+}
+
+fn is_among(sorted: &[Blob], name: &[u8]) -> bool {
+    sorted.binary_search_by(|it| it[..].cmp(name)).is_ok()
 }

@@ -12,8 +12,8 @@ use skein_data::{AddIf, End, ListOp, NewId, RangeQuery, Score, SortedSetOp, Span
 use skein_data::{
     Answer, Blob, Condition, Deadline, ExpireIf, ExpiryOp, HashOp, Key, MapStore, Op, StepError,
 };
+use skein_data::{Glob, Space, Transaction, Value, Verdict, Version, Write};
 use skein_data::{Output, Part, Record, Records, Rejection, Step, Timestamp, TokenRecord, TokenUse};
-use skein_data::{Transaction, Value, Verdict, Version, Write};
 use skein_lua::{Budget, Failure, Host, Invocation, Stop};
 
 use super::deletions::{Deletions, window};
@@ -252,6 +252,14 @@ impl Host for Model<'_> {
                 self.step_or_reject(&Key::data(name), &Op::Set(value.into()));
             }
             reply.extend_from_slice(if is_free { b":1\r\n" } else { b":0\r\n" });
+            return Ok(());
+        }
+        if let ["KEYS", pattern] = words[..] {
+            let (glob, keys) = (Glob::new(pattern.as_bytes()), self.state.keys());
+            let found = keys.filter(|key| key.space == Space::Data && glob.matches(&key.name));
+            let names = BTreeSet::from_iter(found.map(|key| &key.name));
+            let items = String::from_iter(names.iter().map(|name| bulk(name)));
+            reply.extend_from_slice(format!("*{}\r\n{items}", names.len()).as_bytes());
             return Ok(());
         }
         let (key, op) = (words.get(1).map_or(Key::all(), |name| Key::data(*name)), operation(&words));

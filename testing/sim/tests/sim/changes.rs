@@ -4,7 +4,10 @@ use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 /// A cluster of three shards that all record.
 fn recording() -> TestResult<TestCluster> {
-    let mut cluster = TestCluster::new(settings(3))?;
+    record(TestCluster::new(settings(3))?)
+}
+
+fn record(mut cluster: TestCluster) -> TestResult<TestCluster> {
     cluster.world.follow_changes();
     cluster.world.nodes().for_each(|node| cluster.world.tick(node));
     cluster.run(10 * DELAY_US)?;
@@ -13,7 +16,8 @@ fn recording() -> TestResult<TestCluster> {
 
 fn check(mut cluster: TestCluster) -> TestResult {
     cluster.run(200 * DELAY_US)?;
-    Ok(cluster.world.check_changes(DELAY_US)?)
+    cluster.world.check_changes(DELAY_US)?;
+    Ok(cluster.world.check_history()?)
 }
 
 /// A script waits at `x0`, and finds in its turn that it must also write `y0`. `pass` writes that meanwhile, with a later timestamp.
@@ -87,5 +91,67 @@ fn a_replica_that_catches_up_ends_a_stretch_with_each_ballot() -> TestResult {
 fn a_shard_that_a_transaction_only_reads_does_not_seem_to_have_lost_it() -> TestResult {
     let mut cluster = recording()?;
     cluster.call("s2a", "get x0, set x1 a")?;
+    check(cluster)
+}
+
+/// Submits a script that saves how many keys begin with `hold`.
+fn count_holds(cluster: &mut TestCluster) -> TestResult<u64> {
+    let hold = String::from_utf8(cluster.key("hold0")?.name.to_vec())?;
+    let source = format!(
+        "local count = #redis.call('KEYS', '{hold}*') redis.call('SET', KEYS[1], count) return count"
+    );
+    cluster.eval("s0a", &source, &["seen0".into()])
+}
+
+/// A cluster whose leaders are patient enough for a script's whole search.
+fn patient() -> TestResult<TestCluster> {
+    let mut settings = settings(3);
+    settings.timing.patience_us = 100 * DELAY_US;
+    record(TestCluster::new(settings)?)
+}
+
+#[test]
+fn a_script_misses_no_key_that_a_waiting_transaction_creates_before_it() -> TestResult {
+    for held in (0..40).step_by(3) {
+        let mut cluster = patient()?;
+        cluster.world.hold(node("s1a")?, node("s0a")?, held * DELAY_US);
+        cluster.ask("s2a", "append x0 a, append x1 a")?;
+        cluster.ask("s2a", "append x0 b, set hold0 b")?;
+        cluster.run(DELAY_US)?;
+        let script = count_holds(&mut cluster)?;
+        cluster.wait_for(script)?;
+        check(cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_waiting_script_creates_no_key_that_a_later_one_has_missed() -> TestResult {
+    let mut cluster = patient()?;
+    cluster.world.hold(node("s1a")?, node("s0a")?, 40 * DELAY_US);
+    cluster.ask("s2a", "append x0 a, append x1 a")?;
+    cluster.run(DELAY_US)?;
+    let source = "redis.call('APPEND', KEYS[3], 'a') return redis.call('GET', KEYS[1]) and redis.call('APPEND', KEYS[2], 'a') or 0";
+    let creator = cluster.eval("s0b", source, &["x0", "hold0", "y0"].map(String::from))?;
+    cluster.run(3 * DELAY_US)?;
+    let counter = count_holds(&mut cluster)?;
+    [counter, creator].into_iter().try_for_each(|ticket| cluster.wait_for(ticket).map(drop))?;
+    let numbers = [counter, creator].map(|it| cluster.number(it));
+    ensure(numbers == [Some(0), Some(1)], numbers)?;
+    check(cluster)
+}
+
+#[test]
+fn a_stalled_transaction_spoils_a_scripts_list_only_briefly() -> TestResult {
+    let mut cluster = recording()?;
+    for from in ["s1a", "s1b", "s1c"] {
+        cluster.world.hold(node(from)?, node("s0a")?, 150 * DELAY_US);
+    }
+    cluster.ask("s2a", "set hold0 a, set x1 a")?;
+    cluster.run(DELAY_US)?;
+    let script = count_holds(&mut cluster)?;
+    cluster.wait_for(script)?;
+    let took_us = cluster.committed_after_us(script)?;
+    ensure(took_us < 60 * DELAY_US && cluster.number(script) == Some(0), took_us)?;
     check(cluster)
 }

@@ -3,6 +3,7 @@
 //! The checker takes each change from the first replica that applies it, and the stretches from all. From those it makes the frames
 //! that any replica would send, for a real [`Merge`](skein_changes::Merge).
 
+mod lists;
 mod reader;
 mod replay;
 
@@ -11,6 +12,7 @@ use std::collections::BTreeMap;
 use skein_data::{Change, Records, ShardId, View, Write};
 use skein_protocol::{Delivery, Effect, Index, NodeId, Stretch};
 
+use self::lists::Lists;
 use self::reader::Log;
 use super::history::History;
 use super::{CheckResult, Invariant, ensure};
@@ -24,6 +26,7 @@ pub(crate) struct Changes {
     /// Where each process's last stretch has ended. A process can move to a spare machine.
     ends: BTreeMap<u32, Index>,
     marks: Vec<u64>,
+    lists: Lists,
     /// Each shard has forgotten the tokens that are dated before this. Its stores drop them, each at its own pace.
     token_floors_ms: BTreeMap<ShardId, u64>,
 }
@@ -38,6 +41,7 @@ impl Changes {
     pub fn on_delivery(&mut self, shard: ShardId, delivery: &Delivery, writes: &[Write], store: &impl View) {
         self.deliveries.entry(shard).or_default().push((delivery.index, delivery.decision.timestamp.counter));
         let (part, log) = (delivery.proposed.part.unpack(), self.logs.entry(shard).or_default());
+        self.lists.on_delivery(delivery, &part);
         match delivery.change(&part, writes, store).or_else(|| delivery.trace(&part)) {
             Some(receipt) if receipt.is_receipt() => log.receipts.push((delivery.index, receipt)),
             change => log.changes.extend(change),
@@ -147,7 +151,7 @@ impl Changes {
             .flat_map(|(&shard, log)| log.changes.iter().map(move |change| (shard, change)))
             .collect();
         all.sort_by_key(|&(shard, change)| (change.timestamp, shard));
-        replay::check(&all, stores, &self.token_floors_ms)?;
+        replay::check(&all, stores, &self.token_floors_ms, &self.lists)?;
         reader::check(&self.logs, founding_shards, roster, &all, rng)?;
         self.check_marks(&all, history)
     }

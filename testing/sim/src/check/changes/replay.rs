@@ -4,17 +4,20 @@ use std::collections::BTreeMap;
 
 use skein_data::{Blob, Change, EditOp, Key, MapStore, Records, ShardId, Space, parse_integer};
 
+use super::lists::Lists;
 use crate::check::{CheckResult, Invariant, ensure};
 
 pub(super) fn check(
     all: &[(ShardId, &Change)],
     stores: &[(ShardId, &Records)],
     token_floors_ms: &BTreeMap<ShardId, u64>,
+    lists: &Lists,
 ) -> CheckResult {
     // A collection's commands need a server, so here it only has to exist.
     let (mut rows, mut keys) = (Records::new(), BTreeMap::<Blob, Option<Blob>>::new());
     let (mut saved_tokens, mut last_savers) = (Vec::new(), BTreeMap::new());
     for parts in all.chunk_by(|one, next| one.1.timestamp == next.1.timestamp) {
+        lists.check(parts[0].1.timestamp, &rows)?;
         if parts.iter().any(|(_, change)| change.flushes) {
             rows.write(vec![(Key::all(), None)]);
             keys.clear();
