@@ -24,6 +24,7 @@ impl Scheduler {
         store: &impl View,
         env: &mut Env,
     ) -> Option<Provisional> {
+        self.review_late_writes(env);
         let most_bytes = MAX_RESULT_BYTES.min(env.cx.settings.limits.cheap_bytes);
         match request {
             Request::Part { id, destinations, part, origin, limit } if self.turns.is_empty() => {

@@ -25,8 +25,8 @@ pub(crate) struct ShardClock {
     /// A reading, and when it was taken.
     base: Option<(TimeReading, u64)>,
     leads: bool,
-    /// The first ballot whose leader it has seen alive, and since which the count has lost no more than failovers cost.
-    steady_since: Option<Ballot>,
+    /// A reading of the first leader that it has seen alive, and since which the count has lost no more than failovers cost.
+    steady_since: Option<TimeReading>,
     /// The ballot of its count when its machine was last suspended.
     suspended_in: Option<Ballot>,
     /// The sum of those suspensions.
@@ -54,9 +54,9 @@ impl ShardClock {
 
     /// Takes note of the leader that this replica follows. Any other reading may be from the log, and long out of date.
     pub fn follow(&mut self, ballot: Option<Ballot>) {
-        let is_heard = |ballot: &Ballot| self.base.is_some_and(|(reading, _)| reading.ballot == *ballot);
         let ballot = ballot.filter(|_| ballot > self.suspended_in);
-        self.steady_since = self.steady_since.or(ballot.filter(is_heard));
+        let heard = self.base.map(|(reading, _)| reading).filter(|reading| Some(reading.ballot) == ballot);
+        self.steady_since = self.steady_since.or(heard);
     }
 
     /// Leaves out `slept_us`, by which the monotonic clock has jumped.
@@ -70,17 +70,23 @@ impl ShardClock {
     /// About how long ago `reading` was the shard's time, unless that may have stood still since.
     pub fn age_us(&self, reading: TimeReading, now_us: u64) -> Option<u64> {
         let own = self.read(now_us)?;
-        (self.steady_since?..=own.ballot)
+        (self.steady_since?.ballot..=own.ballot)
             .contains(&reading.ballot)
             .then(|| own.time_us.abs_diff(reading.time_us))
+    }
+
+    /// The same for a time in the log, whose ballot is not known.
+    pub fn age_of_logged_us(&self, logged_us: u64, now_us: u64) -> Option<u64> {
+        let age_us = self.read(now_us)?.time_us.saturating_sub(logged_us);
+        (logged_us > self.steady_since?.time_us).then_some(age_us)
     }
 
     /// Continues the count as the leader of `ballot`, from no earlier than `logged_us`. A shard's first leader starts
     /// at the Unix time, only to make the numbers easier to read.
     pub fn lead(&mut self, ballot: Ballot, logged_us: u64, now_us: u64, wall_us: u64) {
         let time_us = self.read(now_us).map_or(wall_us, |reading| reading.time_us).max(logged_us);
-        let steady_since = self.steady_since.or(Some(ballot));
-        let base = Some((TimeReading { ballot, time_us }, now_us));
+        let reading = TimeReading { ballot, time_us };
+        let (base, steady_since) = (Some((reading, now_us)), self.steady_since.or(Some(reading)));
         *self = Self { base, leads: true, steady_since, ..*self };
     }
 

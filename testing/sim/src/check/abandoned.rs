@@ -1,8 +1,7 @@
 //! A client may abandon its connection at any time, and go on through another node. So a write without a token must not
 //! overwrite one that was taken up long after it.
 //!
-//! This is checked for small writes of one shard. A write of several takes its place in the order from the fastest of
-//! their clocks.
+//! This is checked for all small writes, whatever the shards' wall clocks say.
 
 use skein_data::{Claim, Key, Map, ShardId};
 use skein_protocol::{Delivery, Prepared, Settings, Ticket};
@@ -28,8 +27,8 @@ impl Abandoned {
     }
 
     pub fn on_taken_up(&mut self, ticket: Ticket, request: &Prepared, now_us: u64) {
-        let is_simple = request.shards().count() == 1 && request.size_bytes() <= SMALL_BYTES;
-        self.requests.insert(ticket, (now_us, is_simple && request.writes_without_token()));
+        let is_small = request.size_bytes() <= SMALL_BYTES;
+        self.requests.insert(ticket, (now_us, is_small && request.writes_without_token()));
     }
 
     pub fn on_delivery(&mut self, shard: ShardId, delivery: &Delivery, ticket: Ticket) -> CheckResult {
