@@ -27,8 +27,8 @@ pub struct Mutant {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Edit {
-    /// Relative to `crates/`.
-    pub file: PathBuf,
+    /// Relative to `crates/`. It chooses among several files that have the anchor.
+    pub file: Option<PathBuf>,
     /// An [anchor](crate::anchor).
     pub find: String,
     /// The code that runs in place of what the anchor marks.

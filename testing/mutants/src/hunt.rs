@@ -40,7 +40,7 @@ pub fn hunt_all(tests: &Tests, mutants: &[(&String, &Mutant)]) -> Result<()> {
     let (queue, failures) = (Mutex::new(jobs.iter()), Mutex::new(Vec::new()));
     let next = || queue.lock().expect("no thread panics").next();
     std::thread::scope(|scope| {
-        for _ in 0..std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8)) {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(|| {
                 for (name, Mutant { bug, .. }, check) in std::iter::from_fn(next) {
                     match hunter.hunt(name, check) {

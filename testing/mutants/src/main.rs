@@ -1,4 +1,4 @@
-//! Mutation testing with hand-written mutants: known bugs that the simulator and its tests must catch.
+//! Mutation testing with a catalogue of known bugs that the simulator and its tests must catch.
 //!
 //! The [`catalogue`] describes each mutant as an edit to the source. [`patch`] turns all the edits into run-time switches
 //! in a [`copy`] of the workspace, which is built once. Then [`hunt`] runs each mutant's tests with its switch on.

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use walkdir::WalkDir;
 
 use crate::anchor;
 use crate::catalogue::{Catalogue, Edit, FOLDER};
@@ -26,29 +27,28 @@ struct Site<'a> {
 
 /// Fails with a list of all the anchors that do not match exactly once.
 pub fn patch_all(root: &Path, mutants: &Catalogue) -> Result<Patched> {
-    let mut edits = BTreeMap::<PathBuf, Vec<(&str, &Edit)>>::new();
-    for (name, mutant) in mutants {
-        for edit in &mutant.edits {
-            edits.entry(Path::new("crates").join(&edit.file)).or_default().push((name, edit));
-        }
-    }
-    let (mut patched, mut problems) = (Patched::new(), String::new());
-    for (path, edits) in edits {
-        let source = fs::read_to_string(root.join(&path)).unwrap_or_default();
-        let (tokens, mut sites) = (anchor::tokenize(&source), Vec::new());
-        for (mutant, Edit { find, replace, .. }) in edits {
-            match anchor::locate(find, &tokens) {
-                Ok(range) => sites.push(Site { mutant, range, replacement: replace }),
-                Err(problem) => problems += &format!("{mutant}: in {}, `{find}` {problem}\n", path.display()),
+    let sources = read_sources(root)?;
+    let files = Vec::from_iter(sources.iter().map(|(path, source)| (&**path, anchor::tokenize(source))));
+    let (mut sites, mut problems) = (BTreeMap::<_, Vec<_>>::new(), String::new());
+    for (mutant, Edit { file, find, replace }) in
+        mutants.iter().flat_map(|(name, mutant)| mutant.edits.iter().map(move |edit| (name, edit)))
+    {
+        let preferred = file.as_ref().map(|file| Path::new("crates").join(file));
+        match anchor::locate(find, &files, preferred.as_deref()) {
+            Ok((path, range)) => {
+                sites.entry(path).or_default().push(Site { mutant, range, replacement: replace })
             }
+            Err(problem) => problems += &format!("{mutant}: `{find}` {problem}\n"),
         }
-        patched.insert(path, add_switches(&source, sites));
     }
     ensure!(
         problems.is_empty(),
         "{problems}Update these entries in {FOLDER}, so that each plants the same bug."
     );
 
+    let mut patched = Patched::from_iter(
+        sites.into_iter().map(|(path, sites)| (path.to_owned(), add_switches(&sources[path], sites))),
+    );
     let crates = BTreeSet::from_iter(patched.keys().map(|path| PathBuf::from_iter(path.iter().take(2))));
     for lib in crates.iter().map(|folder| folder.join("src/lib.rs")) {
         let source = fs::read_to_string(root.join(&lib))?;
@@ -60,6 +60,19 @@ pub fn patch_all(root: &Path, mutants: &Catalogue) -> Result<Patched> {
         );
     }
     Ok(patched)
+}
+
+/// The text of every file in the `src` of a crate in `crates/`.
+fn read_sources(root: &Path) -> Result<BTreeMap<PathBuf, String>> {
+    let mut sources = BTreeMap::new();
+    for entry in WalkDir::new(root.join("crates")) {
+        let entry = entry?;
+        let path = entry.path().strip_prefix(root)?;
+        if path.iter().nth(2) == Some("src".as_ref()) && path.extension() == Some("rs".as_ref()) {
+            sources.insert(path.to_owned(), fs::read_to_string(entry.path())?);
+        }
+    }
+    Ok(sources)
 }
 
 /// Wraps each site in an `if`. The original code stays as the `else` branch, so sites may nest and lines keep their numbers.
