@@ -1,11 +1,13 @@
-//! Checks that no crate has an import cycle between its modules. Run it with `cargo run -p skein-imports`.
+//! Checks that no crate has an import cycle between its modules, and that no type [grows too wide](widths). Run it with
+//! `cargo run -p skein-imports`.
 //!
-//! The rule holds at every level: the modules of a crate or of a folder, each together with its own submodules, must have
+//! The rule on cycles holds at every level: the modules of a crate or of a folder, each together with its own submodules, must have
 //! an order in which each names only earlier ones. A re-exported item counts where it is defined. A module may name the
 //! items of its ancestors, since that is how Rust spreads one type's methods over several files. Test code is exempt.
 
 mod graph;
 mod modules;
+mod widths;
 
 use std::fs;
 use std::path::Path;
@@ -14,10 +16,11 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 fn main() -> Result<ExitCode> {
-    let (mut crates, mut cycles) = (0, Vec::new());
+    let (mut crates, mut cycles, mut widths) = (0, Vec::new(), widths::Widths::default());
     for folder in ["crates", "testing"] {
         for entry in fs::read_dir(folder)? {
-            let source = entry?.path().join("src");
+            let entry = entry?;
+            let source = entry.path().join("src");
             for root in
                 ["lib.rs", "main.rs"].map(|name| source.join(name)).iter().filter(|root| root.exists())
             {
@@ -25,12 +28,17 @@ fn main() -> Result<ExitCode> {
                 cycles.extend(
                     graph::cycles(&modules).iter().map(|cycle| format!("in {}:\n{cycle}", source.display())),
                 );
+                if folder == "crates" {
+                    widths.count(&entry.file_name().to_string_lossy(), &modules);
+                }
                 crates += 1;
             }
         }
     }
     println!("{}{} import cycles in {crates} crates", cycles.concat(), cycles.len());
-    Ok(if cycles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let misfits = widths.misfits(widths::LIMITS);
+    println!("{}{} types do not fit their limits", misfits.concat(), misfits.len());
+    Ok(if cycles.is_empty() && misfits.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 #[cfg(test)]

@@ -23,6 +23,8 @@ pub struct Module {
     pub globs: Vec<Segments>,
     /// Every path in the module, as it is written.
     pub named: Vec<Segments>,
+    /// For each method that it defines outside a trait's `impl`, the name of its type.
+    pub methods: Vec<String>,
 }
 
 type Read<'a> = &'a dyn Fn(&Path) -> io::Result<String>;
@@ -42,6 +44,7 @@ fn add(modules: &mut Modules, path: Segments, items: &[Item], folder: &Path, rea
             continue;
         }
         module.defined.extend(name.map(ToString::to_string));
+        module.methods.extend(methods(item));
         let Item::Mod(child) = item else {
             module.visit_item(item);
             continue;
@@ -58,6 +61,14 @@ fn add(modules: &mut Modules, path: Segments, items: &[Item], folder: &Path, rea
     }
     modules.insert(path, module);
     Ok(())
+}
+
+fn methods(item: &Item) -> Vec<String> {
+    let Item::Impl(block @ syn::ItemImpl { trait_: None, .. }) = item else { return Vec::new() };
+    let syn::Type::Path(owner) = &*block.self_ty else { return Vec::new() };
+    let is_method = |item: &&_| matches!(item, syn::ImplItem::Fn(it) if !it.attrs.iter().any(is_test));
+    let name = |_| owner.path.segments.last().map(|last| last.ident.to_string());
+    block.items.iter().filter(is_method).filter_map(name).collect()
 }
 
 fn header(item: &Item) -> (&[Attribute], Option<&syn::Ident>) {
