@@ -25,6 +25,7 @@ A few words come up everywhere:
 - [Reads that wait for no disk](polls.md)
 - [A read in two delays, and why no rate holds at 5 ms](witnesses.md)
 - [Convoys](convoys.md)
+- [Which messages should cross between shards, and who should carry them?](carrying-packets.md)
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)
 - [Surges at a busy leader](surges.md)
