@@ -5,6 +5,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Acknowledged writes were lost or undone
 
+- [Two operators could make two shards of one number](rival-additions-both-commit.md)
 - [The Rust client moved to another cluster](rust-client-moves-to-another-cluster.md)
 - [The planned replacement of a live server lost popped elements](replaced-server-loses-popped-elements.md)
 - [`skein import --dir A` wrote into cluster B, which ran at A's ports](import-writes-into-another-cluster.md)
@@ -47,6 +48,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A write without a token can land late if the network loses its client's close](lost-close-lets-a-write-land-late.md)
 - [A write landed late if its client closed only the TLS session](tls-close-lets-a-write-land-late.md)
 - [A write without a token that is delayed on its way to the leader overwrites later ones](delayed-write-overwrites-later-ones.md)
+- [A write of several shards overwrote one that was sent 5 s after its connection had closed](inherited-write-overwrites-later-ones.md)
 - [A write without a token landed late after a shard had seemed distant](pause-taken-for-distance-lets-a-write-land-late.md)
 - [A write that a leader kept across a fence lost its time limit, and overwrote a later one](fence-lifts-a-writes-time-limit.md)
 - [A token took another block for a resend](token-takes-another-block-for-a-resend.md)
@@ -165,6 +167,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A waiter got `WRONGTYPE` for a key that had not woken it](waiter-fails-for-another-keys-type.md)
 - [After all folders were rolled back, a backup or a feed mixed the two histories](backup-mixes-two-histories.md)
 - [A script could write a key after a later timestamp, so the feed had the two writes reversed](script-takes-a-key-out-of-order.md)
+- [The feed showed a key's creation before a script whose `KEYS` had not found it](feed-has-a-key-before-the-script-that-missed-it.md)
 - [Unused founders replaced a shard that an operator had forced to start](unused-founders-replace-a-forced-shard.md)
 - [A deposed leader that had decided a script could give another transaction a wrong answer](deposed-decider-votes-on-a-lost-write.md)
 - [Two bookings in one block overdrew a wallet](basket-overdraws-a-wallet.md)

@@ -118,18 +118,19 @@ impl Scheduler {
 
     /// Runs and delivers a transaction whose turn has come.
     pub(super) fn run_without_vote(&mut self, id: TxnId, needs_date: bool, store: &impl View, env: &mut Env) {
-        let Open { proposed, part, progress, .. } = &self.open[&id];
+        let Open { part, progress, .. } = &self.open[&id];
         // The script is not in the log, so only its delegate can have it run at a later time. It has had no vote.
         if needs_date && progress.is_inherited() && part.has_seen_lifetime() {
             return self.abandon(id, Mark::AbandonedOverdue, env);
         }
-        let (part, timestamp, logged) = (part.clone(), proposed.timestamp, proposed.window);
         if needs_date && self.is_outdated(id, env.cx) {
             return self.abandon(id, Mark::AbandonedOutdated, env);
         }
+        let Open { proposed, part, .. } = &self.open[&id];
+        let (part, timestamp) = (part.clone(), proposed.timestamp);
         let window = match needs_date {
             true => self.present_window(id, env.cx),
-            false => self.timekeeper.dating_token(logged),
+            false => self.timekeeper.dating_token(proposed.window),
         };
         let mut skipped = self.run_skipped(id, Run::Vote(timestamp), env);
         skipped.iter_mut().for_each(|applied| applied.settle_alone(&part, window));
