@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use skein_config::{Address, ConfigError};
-use skein_data::ShardId;
+use skein_data::{Level, ShardId};
 
 /// Why a cluster could not be reached, started or changed.
 #[derive(Debug, thiserror::Error)]
@@ -71,6 +71,11 @@ pub enum Error {
         "{node} is being replaced by {learner} already; finish that with `skein replace {node}`, or add --cancel"
     )]
     HasLearner { node: String, learner: String },
+    #[error(
+        "the cluster runs at level {active}, and the new version needs level {needed}; upgrade to 0.3.0 and run `skein upgrade \
+         --finalize` first, or stop every node and start them all with the new version"
+    )]
+    RetiredLevel { active: Level, needed: Level },
     #[error("another cluster answers at {0}; check --dir, or stop that cluster")]
     OtherCluster(Address),
     #[error(transparent)]

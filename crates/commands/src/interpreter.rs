@@ -558,7 +558,7 @@ fn is_queued(action: Action) -> bool {
 fn add_steps(plan: &mut Plan, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Shape, Error> {
     match command.action {
         Action::Data(planner) => {
-            (plan.doubts_level, plan.level) = (!node.knows_level(), node.level());
+            plan.level = node.level();
             planner(plan, args)
         }
         Action::Procedure(parse) => {

@@ -50,10 +50,6 @@ pub trait ScriptHost {
     fn subscribers(&self) -> Option<&crate::Subscribers> {
         None
     }
-    /// Whether the programs of all the nodes that it has met can read this level.
-    fn peers_can_read(&self, _level: Level) -> bool {
-        false
-    }
     /// The keys that have lately changed under its scripts. A host without them fetches more, and its scripts take no turns.
     fn hot_keys(&self) -> Option<&HotKeys> {
         None

@@ -4,12 +4,11 @@ use std::hash::{BuildHasher, RandomState};
 
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Blob, Key, Level, Op, Output, ShardId, SlotMap, Step, StreamId, Token, TokenUse, Transaction,
-    parse_integer,
+    Blob, Key, Op, Output, ShardId, SlotMap, Step, StreamId, Token, TokenUse, Transaction, parse_integer,
 };
 
+use crate::Args;
 use crate::error::Error;
-use crate::{Args, NodeInfo};
 
 /// Positions rise from step to step, so the steps of one command are a range, and so are its outputs.
 #[derive(Default)]
@@ -23,11 +22,7 @@ pub(crate) struct Plan {
     /// The shard whose slots `SCAN` and the like cover, by this map, unless they cover all.
     pub visible_shard: Option<(ShardId, SlotMap)>,
     /// The active level, for a command whose steps depend on it.
-    pub level: Level,
-    /// The cluster may have a higher one.
-    pub doubts_level: bool,
-    /// A command has left out a stream's groups, since that level has none.
-    pub omits_groups: bool,
+    pub level: skein_data::Level,
     /// A command is missing, since the node could not tell whether its level is active.
     pub is_incomplete: bool,
     payload_bytes: usize,
@@ -68,9 +63,8 @@ impl Plan {
     }
 
     /// A resend may have committed at a higher level, so it must not get an error that passes for its outcome.
-    pub fn level_refusal(&self, node: &dyn NodeInfo) -> Option<Error> {
-        let may_have_groups = || !node.knows_level() || node.level() >= Level::GROUPS;
-        (self.is_incomplete || (self.omits_groups && may_have_groups())).then(Error::level_is_unknown)
+    pub fn level_refusal(&self, _: &dyn crate::NodeInfo) -> Option<Error> {
+        self.is_incomplete.then(Error::level_is_unknown)
     }
 
     pub fn next_position(&self) -> u32 {

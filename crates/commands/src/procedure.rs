@@ -57,8 +57,6 @@ pub(crate) struct Access<'r, 'a> {
     pub recorder: &'r mut Recorder<'a>,
     /// The position of all its steps.
     pub position: u32,
-    /// The active level.
-    pub level: Level,
 }
 
 impl Access<'_, '_> {

@@ -82,8 +82,8 @@ pub(crate) struct Queued {
 
 impl Queued {
     fn outline(&self) -> Outline {
-        let is_short = if let Shape::Stream(shape) = &self.shape { shape.is_short() } else { None };
-        Outline { end: self.end, traces: self.traces, is_short }
+        let may_be_short = matches!(self.shape, Shape::Stream(StreamShape::FullInfo | StreamShape::Groups));
+        Outline { end: self.end, traces: self.traces, may_be_short }
     }
 }
 

@@ -1,7 +1,7 @@
-//! Reads an answer that a token has saved at another level.
+//! Reads an answer that a token has saved at level 1.
 //!
 //! An answer names steps by their positions, so a command must have the same positions at every level and in every release.
-//! `XINFO GROUPS` and `XINFO STREAM FULL` break that rule, and released nodes depend on it: at level 1 they are **short**, and lack
+//! `XINFO GROUPS` and `XINFO STREAM FULL` broke that rule: at level 1 they were **short**, and lacked
 //! their last step. A level only rises, so the short ones of a block are its first ones.
 
 use skein_data::script::Cause;
@@ -49,8 +49,8 @@ pub(crate) struct Outline {
     /// The position after its last step.
     pub end: u32,
     pub traces: Traces,
-    /// `None` if it has the same steps at every level.
-    pub is_short: Option<bool>,
+    /// It had a step less at level 1.
+    pub may_be_short: bool,
 }
 
 /// Whether `answer` is a rejection that may have been saved in several layouts, and names another command in each.
@@ -64,7 +64,7 @@ pub(crate) fn is_ambiguous(queued: impl Iterator<Item = Outline> + Clone, answer
         return false;
     }
     let queued = &Vec::from_iter(queued);
-    let all = queued.iter().filter(|command| command.is_short.is_some()).count();
+    let all = queued.iter().filter(|command| command.may_be_short).count();
     let layouts = (0..=all).map(|short| Layout::new(queued, short)).filter(|layout| layout.explains(answer));
     let mut commands = layouts.map(|layout| layout.command_at(position));
     all >= MAX_LAYOUTS || commands.next().is_some_and(|first| commands.any(|other| other != first))
@@ -87,8 +87,7 @@ pub(crate) fn without_number(answer: &Answer) -> Option<Error> {
 
 /// The answer in the positions of `queued`, or `None` if it has those already.
 pub(crate) fn translate(queued: impl Iterator<Item = Outline> + Clone, answer: &Answer) -> Option<Answer> {
-    let forms = queued.clone().filter_map(|command| command.is_short);
-    let (all, own) = (forms.clone().count(), forms.filter(|&is_short| is_short).count());
+    let all = queued.clone().filter(|command| command.may_be_short).count();
     if all == 0 {
         return None;
     }
@@ -96,15 +95,15 @@ pub(crate) fn translate(queued: impl Iterator<Item = Outline> + Clone, answer: &
     let short = match answer {
         Answer::Committed(outputs) => {
             let planned: usize = queued.iter().map(|command| usize::from(command.traces.outputs)).sum();
-            (planned + own).checked_sub(outputs.len())?
+            planned.checked_sub(outputs.len())?
         }
         // A rejection has one position, which may fit several layouts.
-        _ => [own, all, 0]
+        _ => [0, all]
             .into_iter()
             .chain(1..all.min(MAX_LAYOUTS))
             .find(|&short| Layout::new(queued, short).explains(answer))?,
     };
-    if short == own {
+    if short == 0 {
         return None;
     }
     let (layout, mut answer) = (Layout::new(queued, short), answer.clone());
@@ -129,12 +128,10 @@ struct Layout<'a> {
 
 impl<'a> Layout<'a> {
     fn new(queued: &'a [Outline], short: usize) -> Self {
-        let (mut all, mut own) = (0, 0);
+        let mut all = 0;
         let end = |command: &Outline| {
-            if let Some(is_short) = command.is_short {
-                (all, own) = (all + 1, own + u32::from(is_short));
-            }
-            command.end + own - short.min(all) as u32
+            all += usize::from(command.may_be_short);
+            command.end - short.min(all) as u32
         };
         Self { queued, ends: queued.iter().map(end).collect() }
     }
@@ -144,12 +141,11 @@ impl<'a> Layout<'a> {
         self.ends.partition_point(|&end| end <= position)
     }
 
-    /// A step that the block's own plan lacks shares the position of the one before it.
     fn own_position(&self, position: u32) -> u32 {
         let index = self.command_at(position);
         let (start, own_start) =
             index.checked_sub(1).map_or((0, 0), |before| (self.ends[before], self.queued[before].end));
-        (own_start + position - start).min(self.queued.get(index).map_or(u32::MAX, |command| command.end - 1))
+        own_start + position - start
     }
 
     /// Whether the step that a rejection names could have caused it.
@@ -162,10 +158,10 @@ impl<'a> Layout<'a> {
             Answer::Rejected(Rejection::Failed { position, error }) => {
                 let index = self.command_at(position);
                 let is_first_step = position == index.checked_sub(1).map_or(0, |before| self.ends[before]);
-                match (self.queued.get(index).map(|command| command.is_short), error) {
-                    (_, StepError::TooExpensive | StepError::OutputTooLarge) | (Some(None), _) => true,
-                    (Some(Some(_)), StepError::NoSuchKey | StepError::WrongType) => is_first_step,
-                    (Some(Some(_)), _) => false,
+                match (self.queued.get(index).map(|command| command.may_be_short), error) {
+                    (_, StepError::TooExpensive | StepError::OutputTooLarge) | (Some(false), _) => true,
+                    (Some(true), StepError::NoSuchKey | StepError::WrongType) => is_first_step,
+                    (Some(true), _) => false,
                     (None, _) => error == StepError::WrongType,
                 }
             }

@@ -22,20 +22,13 @@ pub(crate) enum StreamShape {
     Read(Box<[Blob]>),
     /// The outputs are the stream's figures, its first entry and its last.
     Info,
-    /// The outputs are the stream's figures, its first entries and, unless it [is short](crate::saved_answer), its groups.
-    FullInfo { is_short: bool },
+    /// The outputs are the stream's figures, its first entries and, unless [level 1 has saved them](crate::saved_answer), its groups.
+    FullInfo,
     /// The same without the entries.
-    Groups { is_short: bool },
+    Groups,
 }
 
 impl StreamShape {
-    pub fn is_short(&self) -> Option<bool> {
-        match *self {
-            Self::FullInfo { is_short } | Self::Groups { is_short } => Some(is_short),
-            Self::Read(_) | Self::Info => None,
-        }
-    }
-
     pub fn write<'a, 'w>(&self, outputs: &[(u32, Output)], out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
         let items = |step: usize| outputs.get(step).map_or(&[][..], |(_, output)| output.items());
         let item = |step, at: usize| items(step).get(at).unwrap_or(&Output::Nil);
@@ -46,8 +39,7 @@ impl StreamShape {
             out.bulk("recorded-first-entry-id").bulk(first_id.map_or(&b"0-0"[..], |id| id))
         };
         let groups = items(0).get(INFO_NAMES.len());
-        // An upgrade can overtake a command that was planned at level 1. Its transaction has committed, so no error may show.
-        // Only the number of groups is known then, and all else is null.
+        // An answer of level 1 has only the number of groups, so all else is null.
         let groups_at = |step: usize| match groups {
             Some(&Output::Integer(count)) if outputs.len() <= step => {
                 vec![Output::Nil; count as usize].into()
@@ -68,11 +60,11 @@ impl StreamShape {
                 let out = figures(out, 3).bulk("groups").output(groups.unwrap_or(&Output::Integer(0)));
                 out.bulk("first-entry").output(item(1, 0)).bulk("last-entry").output(item(2, 0))
             }
-            Self::FullInfo { .. } => {
+            Self::FullInfo => {
                 let out = figures(out, 2).bulk("entries").array(items(1).len()).outputs(items(1));
                 GROUP_DETAILS.write(&groups_at(2), out.bulk("groups"))
             }
-            Self::Groups { .. } => GROUP_FIGURES.write(&groups_at(1), out),
+            Self::Groups => GROUP_FIGURES.write(&groups_at(1), out),
         }
     }
 }

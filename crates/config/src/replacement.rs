@@ -35,7 +35,7 @@ pub struct Assignment {
     pub id: String,
     /// The servers of its shard, from which it fetches the config.
     pub peers: Vec<NodeConfig>,
-    /// The server that it replaces, if the claim can be withdrawn. That needs level 3.
+    /// The server that it replaces, if the claim can be withdrawn.
     #[serde(default)]
     pub predecessor: Option<NodeConfig>,
     /// Its keys, if the cluster is locked.

@@ -46,7 +46,7 @@ impl Eval {
             is_merged: false,
             has_written: true,
             is_procedure: true,
-            level: Level::FIRST,
+            level: Level::OLDEST,
         }
     }
 

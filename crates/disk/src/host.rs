@@ -34,8 +34,6 @@ pub trait Host: Send + Sync {
     fn status(&self) -> Option<Status>;
     /// Whether the replica led its shard at that time.
     fn leads(&self) -> bool;
-    /// The active level.
-    fn level(&self) -> skein_data::Level;
 
     /// Queues `event` for the event loop, which [delivers](Event::deliver) it to the replica.
     fn post(&self, event: Event);

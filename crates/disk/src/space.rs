@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_data::Level;
 use skein_env::thread::park_timeout;
 use skein_env::time::{Duration, Instant};
 use skein_storage::{Reader, Reserve};
@@ -56,7 +55,7 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
         if is_full.swap(full, Relaxed) != full {
             node.post(Event::DiskFull(full));
         }
-        let has_slack = reserve.has_slack(reclaim_bytes) && node.level() >= Level::THIRD;
+        let has_slack = reserve.has_slack(reclaim_bytes);
         if std::mem::replace(&mut had_slack, has_slack) != has_slack {
             node.post(Event::Slack(has_slack));
         }

@@ -165,6 +165,9 @@ impl NodeStatus {
 pub struct Release {
     /// Its version, and after a `+` a digest of its build.
     pub version: String,
+    /// The lowest level that it runs. Up to 0.3.0 programs did not say, and ran all.
+    #[serde(default)]
+    pub oldest: Level,
     /// The highest level that it can read.
     pub newest: Level,
 }

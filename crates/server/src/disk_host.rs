@@ -52,10 +52,6 @@ impl Host for DiskHost {
         self.stats.loop_stats.lock().status.clone()
     }
 
-    fn level(&self) -> skein_data::Level {
-        self.connector.membership.levels.get().active
-    }
-
     fn leads(&self) -> bool {
         self.stats.leads.load(Relaxed)
     }

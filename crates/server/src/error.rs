@@ -66,6 +66,19 @@ pub enum Error {
         /// The highest that it can read.
         newest: Level,
     },
+    /// Its cluster is running at a level that this release does not.
+    #[error(
+        "{peer} is running at level {level}, and this version cannot serve below level {}. Nothing was changed. Either stop \
+         every node, and then start them all with this version. Or start this node with its former version, upgrade all to \
+         0.3.0, and run `skein upgrade --finalize` first",
+        Level::OLDEST
+    )]
+    RetiredLevel {
+        /// The name of a node that runs.
+        peer: String,
+        /// Its active level.
+        level: Level,
+    },
     /// It has stopped as it does on SIGTERM, and should be started again.
     #[error("stopped for `skein restart`")]
     RestartAsked,

@@ -80,10 +80,6 @@ impl OwnLevels {
         self.peers.lock().insert(peer, levels);
     }
 
-    pub fn peers_can_read(&self, level: Level) -> bool {
-        self.peers.lock().values().all(|peer| peer.newest >= level)
-    }
-
     /// The peers that cannot read the level that it is bound to.
     pub fn outgrown_peers(&self) -> Vec<NodeId> {
         let own = self.get();

@@ -21,7 +21,8 @@ pub fn release() -> &'static Release {
         let build = build().map(|build| format!("+{build:08x}")).unwrap_or_default();
         Release {
             version: format!("{}{build}", env!("CARGO_PKG_VERSION")),
-            newest: cap.map_or(Level::NEWEST, |cap| Level(cap).clamp(Level::FIRST, Level::NEWEST)),
+            oldest: Level::OLDEST,
+            newest: cap.map_or(Level::NEWEST, |cap| Level(cap).clamp(Level::OLDEST, Level::NEWEST)),
         }
     });
     &RELEASE

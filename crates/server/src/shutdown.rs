@@ -14,7 +14,7 @@ pub(crate) struct Shutdown {
     is_draining: Arc<AtomicBool>,
     /// The node's shard is leaving the cluster, so its clients must go elsewhere.
     pub shard_leaves: Arc<Notify>,
-    /// A successor is about to take the node's place. That is called off with its claim, and below level 3 if it falls silent.
+    /// A successor is about to take the node's place. That is called off with its claim.
     is_giving_way: watch::Sender<bool>,
     /// An operator has asked for a restart.
     pub restart_asked: Arc<Notify>,

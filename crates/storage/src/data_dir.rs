@@ -79,7 +79,7 @@ pub struct Loaded {
 impl DataDir {
     /// Opens and locks the folder of the node `node` of `shard` in `cluster`, making it if need be. A formatted one counts as empty.
     pub fn open(path: &Path, cluster: &str, shard: ShardId, node: &str) -> Result<Self, Error> {
-        let levels = Levels { newest: Level::NEWEST, ..Levels::default() };
+        let levels = Levels { active: Level::OLDEST, bound: Level::OLDEST, newest: Level::NEWEST };
         Self::open_or_found(path, cluster, shard, node, levels, |_| Ok(HardState::default()))
     }
 
@@ -143,7 +143,7 @@ impl DataDir {
         let (log, stored) = Log::open(&self.path.join(LOG), &self.owner)?;
         let (reader, writer, checkpoint) =
             store::open(&self.path.join(STORE), log.label(), &stored, memory_bytes, Box::new(on_checkpoint))?;
-        if old_tables.is_none() && self.levels.bound >= Level::THIRD {
+        if old_tables.is_none() {
             // A full disk must not keep it from starting. The next start tries again.
             match self
                 .keep_note(strays::OLD_TABLES_NOTE, &strays::old_tables(&self.path, &log.label().get())?)

@@ -11,7 +11,7 @@ use crate::label::Label;
 use crate::quarantine::{LOG, STORE};
 use crate::{Error, files, log, store};
 
-/// The note that lists the tables which 0.2.0 has numbered. It is written once that can no longer run here.
+/// The note that lists the tables which 0.2.0 has numbered. The first start of a later release writes it.
 pub(crate) const OLD_TABLES_NOTE: &str = "tables";
 
 /// The strays in the data folder at `path`, whose log and store are not open. `old_tables` is the text of that note.

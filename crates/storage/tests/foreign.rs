@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::mpsc;
 
-use skein_data::{Key, Level, Levels, Record, ShardId, Value};
+use skein_data::{Key, Record, ShardId, Value};
 use skein_format::{Ballot, Block, Checkpoint, HardState, Origin, Position, Save};
 use skein_storage::{DataDir, Error, Loaded};
 use tempfile::TempDir;
@@ -192,9 +192,9 @@ fn a_file_that_is_not_listed_is_kept_unless_a_crash_may_have_left_it() {
 }
 
 #[test]
-fn from_level_3_on_a_table_is_deleted_only_if_the_node_has_made_it() {
+fn a_table_is_deleted_only_if_the_node_has_made_it() {
     let (Node { dir, folder }, peer) = (Node::new(OWN), Node::new(SIBLING));
-    dir.save_levels(Levels { active: Level::THIRD, bound: Level::THIRD, newest: Level::NEWEST }).unwrap();
+    fs::remove_file(folder.path().join("tables.note")).unwrap();
     drop(dir);
     let node = Node::open(folder, OWN);
     let names = |folder| {

@@ -130,7 +130,7 @@ impl Logs {
         let mut all = all_variants().map_err(|error| anyhow!("{error}"))?;
         all.retain(|it| !IN_FIRST_FIXTURE.lines().any(|line| line == it));
         all.retain(|it| !NOT_REACHED.contains(&it.as_str()));
-        all.retain(|it| level >= Level::GROUPS || it != "Contents::StreamWithGroups");
+        all.retain(|it| !level.is_first() || it != "Contents::StreamWithGroups");
         let missing = Vec::from_iter(all.difference(&found).filter(|it| !NOT_LOGGED.contains(&it.as_str())));
         ensure!(missing.is_empty(), "no log has {missing:?}");
         Ok(format!("{text}\nVariants in those entries:\n{}\n", Vec::from_iter(found).join("\n")))

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use skein_cluster::LocalCluster;
 use skein_cluster::resp::Reply;
-use skein_data::Level;
 use skein_upgrade::{Answered, Expected, strings};
 
 use crate::client::Client;
@@ -24,7 +23,7 @@ const TESTS_AFTER_WRITES: [&str; 5] = [
 pub fn run(cluster: &LocalCluster, prefix: &str, expected: &mut Expected) -> Result<()> {
     let client = &mut Client::new(cluster, "s2b", prefix)?;
     blocks(client, "block", include_str!("blocks.txt"), expected)?;
-    if cluster.config().founding_level >= Level::GROUPS {
+    if !cluster.config().founding_level.is_first() {
         blocks(client, "group", include_str!("groups.txt"), expected)?;
     }
     large_values(client)?;

@@ -80,11 +80,12 @@ pub fn print_release() -> anyhow::Result<()> {
 fn check_program(cluster: &LocalCluster, program: &Path) -> anyhow::Result<()> {
     let name = program.display();
     let said = Command::new(program).arg("release").output().with_context(|| format!("cannot run {name}"))?;
-    let Ok(Release { newest, .. }) = serde_json::from_slice(&said.stdout) else {
+    let Ok(Release { oldest, newest, .. }) = serde_json::from_slice(&said.stdout) else {
         bail!("{name} is not a version of skein that can run beside this one");
     };
-    let bound =
-        cluster.status()?.levels().fold(cluster.config().founding_level, |most, it| most.max(it.bound));
+    let status = cluster.status()?;
+    status.check_level(oldest)?;
+    let bound = status.levels().fold(cluster.config().founding_level, |most, it| most.max(it.bound));
     ensure!(
         newest >= bound,
         "the cluster is at level {bound}, and {name} is too old: it reads up to level {newest}"

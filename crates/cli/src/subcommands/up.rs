@@ -45,7 +45,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     io_threads: Option<usize>,
     /// Begin at an earlier level, to rehearse an upgrade [default: the newest]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(Level::NEWEST.0)))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(i64::from(Level::OLDEST.0)..=i64::from(Level::NEWEST.0)))]
     level: Option<u16>,
     /// Require TLS and passwords, as a real deployment does. The keys and credentials are put in the folder
     #[arg(long)]

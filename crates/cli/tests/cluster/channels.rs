@@ -89,7 +89,7 @@ fn a_crowd_of_scripts_that_count_subscribers_never_waits_in_line() {
     let fixed = "return(redis.call([[PUBLISH]],[[news]],redis.call([[INCR]],KEYS[1])))";
     let changing = "return(redis.call([[PUBLISH]],[[order:]]..redis.call([[INCR]],KEYS[1]),1))";
     let many = String::from_iter((0..16).map(|channel| format!("+redis.call([[PUBLISH]],{channel},1)")));
-    for level in [Level::GROUPS, Level::NEWEST] {
+    for level in [Level::OLDEST, Level::NEWEST] {
         let delay = Some(std::time::Duration::from_millis(5));
         let cluster = Cluster::start_like(Spec { level: Some(level), delay, ..Spec::default() }, 1);
         let mut crowd =

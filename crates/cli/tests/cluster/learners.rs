@@ -12,7 +12,6 @@ use skein_cluster::{
     ClusterStatus, Config, Fault, LearnerState, LocalCluster, NodeReport, Ports, RemoteCluster, Spec,
     promote_learner,
 };
-use skein_data::Level;
 
 use crate::harness::{
     Cluster, SKEIN, TIMEOUT, commit_on, eventually, fails_saying, ok, printed, skein, succeeds, text,
@@ -152,8 +151,8 @@ pub fn check_that_every_write_is_answered(cluster: &mut Cluster, attempts: &[&st
 }
 
 /// `None` if the kill has come too late, as it may on a busy machine.
-fn kill_the_successor_while_s0b_drains(level: Level) -> Option<Cluster> {
-    let mut cluster = Cluster::start_like(Spec { level: Some(level), ..Spec::default() }, 1);
+fn kill_the_successor_while_s0b_drains() -> Option<Cluster> {
+    let mut cluster = Cluster::start(1);
     let learner = cluster.add_learner("s0b");
     let address = &cluster.local.config().learners[0].node.http;
     let mut http = std::net::TcpStream::connect(address.to_connect()).unwrap();
@@ -165,23 +164,12 @@ fn kill_the_successor_while_s0b_drains(level: Level) -> Option<Cluster> {
 
 #[test]
 fn a_server_takes_no_clients_while_its_promoted_successor_may_come_back() {
-    let Some(cluster) = kill_the_successor_while_s0b_drains(Level::THIRD) else { return };
+    let Some(cluster) = kill_the_successor_while_s0b_drains() else { return };
     let place = cluster.local.config().find("s0b").unwrap().0;
     cluster.wait_until(|status| status.node(place).status.as_ref().is_some_and(|it| !it.has_successor));
     assert_eq!(cluster.ask("s0c", &["SET seat ada"]), ok());
     assert!(cluster.get("s0b", "/health").0 == 503);
     assert!(Connection::open(&cluster.node("s0b").client, TIMEOUT).is_err());
-}
-
-#[test]
-fn below_level_3_a_server_takes_clients_again_if_its_successor_dies() {
-    if let Some(cluster) = kill_the_successor_while_s0b_drains(Level::GROUPS) {
-        cluster.wait_until_logged("s0b", &["takes clients again"]);
-        eventually("its port to open", || Connection::open(&cluster.node("s0b").client, TIMEOUT).is_ok());
-        assert_eq!(cluster.ask("s0b", &["SET seat ada"]), ok());
-        let mut connection = cluster.connect("s0b");
-        (0..3).for_each(|_| assert_eq!(connection.call("ECHO open").unwrap(), text("open")));
-    }
 }
 
 #[test]

@@ -154,7 +154,7 @@ fn upgrade(name: &str, clock_offset_s: i64) {
         let mut upgraded = Upgraded::open(&archive, clock_offset_s);
         upgraded.check();
         let cluster = &upgraded.cluster;
-        let level = cluster.local.config().founding_level;
+        let level = cluster.local.config().founding_level.max(skein_data::Level::OLDEST);
         assert!(cluster.local.status().unwrap().levels().all(|levels| levels.bound == level));
         assert_eq!(cluster.local.remote().finalize().unwrap(), skein_data::Level::NEWEST);
         let keys = [0, 1, 2].map(|shard| cluster.key(shard, "upgraded")).join(" ");

@@ -27,14 +27,12 @@ impl ShardStatus {
         (0..).zip(&self.nodes).filter(|(_, node)| node.role.is_none())
     }
 
-    /// The place and the successor of a healer's claim that can be withdrawn, because the old server is back. Below level 3 a spare may run
-    /// a program that would start all the same.
+    /// The place and the successor of a healer's claim that can be withdrawn, because the old server is back.
     pub fn needless_claim(&self) -> Option<(NodeId, NodeConfig)> {
         let (place, server) =
             self.claimed().filter(|_| self.succession().claim.is_some_and(|it| it.is_of_healer))?;
-        let old =
-            self.nodes.get(usize::from(place.replica)).filter(|it| it.is_active() && it.id != server.id)?;
-        (old.status.as_ref()?.levels.active >= Level::THIRD).then_some((place, server))
+        let old = self.nodes.get(usize::from(place.replica))?;
+        (old.is_active() && old.id != server.id).then_some((place, server))
     }
 
     /// The place and the successor of its open claim.
@@ -63,6 +61,7 @@ impl RemoteCluster {
         server: &NodeConfig,
         silent_for: Option<Duration>,
     ) -> Result<(), Error> {
+        checked.check_level(Level::OLDEST)?;
         let shard = usize::from(place.shard);
         let request = ClaimRequest {
             version: checked.shards[shard].succession().version,
@@ -90,6 +89,7 @@ impl RemoteCluster {
         if shard.claimed().is_none_or(|(_, server)| server.id != learner.id) {
             return Ok(());
         }
+        status.check_level(Level::OLDEST)?;
         self.tell_leader(status, place, &format!("/claim/withdraw/{}", learner.generation), &())?;
         self.tell_of_claims(status.node(place), &shard.succession().next(None));
         Ok(())
@@ -98,8 +98,7 @@ impl RemoteCluster {
     /// Tells `node` of claims that its shard has committed, unless its own log has. It may have stalled, and still serve clients.
     /// A failure is left to show in its status.
     pub fn tell_of_claims(&self, node: &NodeReport, committed: &Succession) {
-        let status = node.status.as_ref().filter(|it| it.levels.active >= Level::THIRD);
-        if status.is_some_and(|it| it.succession.version < committed.version) {
+        if node.status.as_ref().is_some_and(|it| it.succession.version < committed.version) {
             self.post_json(&node.http, &format!("/claim/tell/{}", node.id), committed).ok();
         }
     }
@@ -155,11 +154,8 @@ impl RemoteCluster {
         keys: Option<KeyFiles>,
     ) -> Result<(), Error> {
         let peers = self.config.nodes().filter(|(at, _)| at.shard == place.shard && *at != place);
-        let replicas = self.replicas_of(place.shard, PROBE_TIMEOUT)?;
-        let level = replicas.iter().filter_map(|(_, status)| Some(status.as_ref()?.levels.active)).max();
-        let can_withdraw = level.ok_or(Error::ShardUnavailable(place.shard))? >= Level::THIRD;
         let predecessor = Some(self.config.node(place))
-            .filter(|it| can_withdraw && it.generation < server.generation && it.client != server.client)
+            .filter(|it| it.generation < server.generation && it.client != server.client)
             .cloned();
         let assignment = Assignment {
             id: server.id.clone(),

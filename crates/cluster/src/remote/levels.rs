@@ -40,6 +40,14 @@ impl ClusterStatus {
     pub fn levels(&self) -> impl Iterator<Item = Levels> {
         self.servers().flat_map(|server| &server.status).map(|status| status.levels)
     }
+
+    /// Fails if the cluster runs below this level. A single node may be behind, if its disk is new.
+    pub fn check_level(&self, needed: Level) -> Result<(), Error> {
+        match self.levels().map(|levels| levels.active).max() {
+            Some(active) if active < needed => Err(Error::RetiredLevel { active, needed }),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl RemoteCluster {

@@ -80,7 +80,6 @@ pub(super) fn read_value(data: &mut Access, value_type: ValueType, key: &[u8]) -
         (ValueType::Set, all) => Contents::Set(all.elements()),
         (ValueType::SortedSet, all) => Contents::SortedSet(all.scored_members()),
         (ValueType::Stream, all) => {
-            // It asks for groups only if there are any, which proves that their level is active.
             let info = data.read(key, StreamOp::Info)?;
             let groups = match StreamContents::has_groups(&info) {
                 true => GroupContents::from_output(&data.read(key, StreamOp::Groups(GroupsQuery::Contents))?),

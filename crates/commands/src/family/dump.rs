@@ -1,6 +1,6 @@
 //! `DUMP` and `RESTORE`, with the payloads of Redis and Valkey.
 
-use skein_data::{Contents, Deadline, ExpireIf, ExpiryOp, Level, Op, Output};
+use skein_data::{Deadline, ExpireIf, ExpiryOp, Op, Output};
 use skein_rdb::Unsupported;
 use skein_rdb::payload::{self, PayloadError};
 
@@ -34,9 +34,6 @@ pub fn restore(args: Args<'_>) -> Parsed<'_> {
         // The charges send a large payload to a background thread, and end a script that keeps trying bad ones.
         let value =
             payload::decode(args[2], |bytes| data.charge(work_bytes(bytes)).is_ok()).map_err(reply_to)?;
-        if matches!(value, payload::Value::Collection(Contents::StreamWithGroups(_))) {
-            Error::unless_active(Level::GROUPS, data.level)?;
-        }
         write_value(data, key, value)?;
         if let Some(deadline) = deadline {
             data.write(key, ExpiryOp::Limit(deadline, ExpireIf::default()))?;

@@ -1,6 +1,6 @@
 //! `XINFO`.
 
-use skein_data::{GroupAction, GroupsQuery, Level, StreamOp};
+use skein_data::{GroupAction, GroupsQuery, StreamOp};
 
 use super::collections::Planned;
 use super::{Subcommands, groups};
@@ -29,9 +29,7 @@ fn count(word: &[u8]) -> Result<u64, Error> {
 
 pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
     let at_end = |reverse, limit| Some(StreamOp::at_end(reverse, limit));
-    let is_short = plan.level < Level::GROUPS;
-    let groups =
-        |old, new| (!is_short).then_some(StreamOp::Groups(if plan.level < Level::THIRD { old } else { new }));
+    let groups = |query| Some(StreamOp::Groups(query));
     let (reads, shape) = match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
         (b"stream", [_]) => ([at_end(false, 1), at_end(true, 1)], StreamShape::Info),
         (b"stream", [_, full, options @ ..]) if is(full, "FULL") => {
@@ -43,26 +41,15 @@ pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
                 },
                 _ => return Err(Error::Syntax),
             };
-            (
-                [
-                    at_end(false, limit),
-                    groups(GroupsQuery::Details(limit), GroupsQuery::CountedDetails(limit)),
-                ],
-                StreamShape::FullInfo { is_short },
-            )
+            ([at_end(false, limit), groups(GroupsQuery::CountedDetails(limit))], StreamShape::FullInfo)
         }
         (b"stream", [_, ..]) => return Err(Error::Syntax),
-        (b"groups", [_]) => (
-            [groups(GroupsQuery::Figures, GroupsQuery::CountedFigures), None],
-            StreamShape::Groups { is_short },
-        ),
+        (b"groups", [_]) => ([groups(GroupsQuery::CountedFigures), None], StreamShape::Groups),
         (b"groups", [_, option, offset, limit]) if is(option, "LIMIT") => {
-            Error::unless_active(Level::THIRD, plan.level)?;
             let query = GroupsQuery::SomeFigures { offset: count(offset)?, limit: count(limit)? };
-            ([Some(StreamOp::Groups(query)), None], StreamShape::Groups { is_short })
+            ([groups(query), None], StreamShape::Groups)
         }
         (b"consumers", [_, _, option, limit, rest @ ..]) if is(option, "COUNT") => {
-            Error::unless_active(Level::THIRD, plan.level)?;
             let after = match rest {
                 [] => None,
                 [option, name] if is(option, "AFTER") => Some(groups::label(name)?),
@@ -72,10 +59,6 @@ pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
             return groups::on_group(plan, &args[1..], action, Form::Consumers);
         }
         (b"consumers", names @ [_, _]) => {
-            match is_short && plan.doubts_level {
-                true => plan.is_incomplete = true,
-                false => Error::unless_active(Level::GROUPS, plan.level)?,
-            }
             return groups::on_group(plan, names, GroupAction::Consumers, Form::Consumers);
         }
         _ => return XINFO.plan_fall_back(args[0]),
@@ -84,6 +67,5 @@ pub fn xinfo(plan: &mut Plan, args: Args) -> Planned {
         .into_iter()
         .chain(reads.into_iter().flatten())
         .try_for_each(|op| plan.push(args[1], op.into()))?;
-    plan.omits_groups |= shape.is_short() == Some(true);
     Ok(Shape::Stream(shape))
 }

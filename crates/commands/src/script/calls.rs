@@ -1,7 +1,7 @@
 //! `redis.call`: a script's commands go through the same table and the same planners as a client's.
 
 use skein_data::script::{Eval, Recorder};
-use skein_data::{Level, Output, ShardId, Step};
+use skein_data::{Output, ShardId, Step};
 use skein_lua::{Host, Stop};
 
 use super::counts::Counts;
@@ -58,7 +58,7 @@ impl Host for Calls<'_, '_> {
         let mut out = Writer { bytes: reply, protocol };
         let result = self.dispatch(words, &mut out);
         self.count += 1;
-        self.lacks_level |= self.plan.omits_groups || matches!(result, Err(Error::LevelNotActive { .. }));
+        self.lacks_level |= matches!(result, Err(Error::LevelNotActive { .. }));
         if let [name, args @ ..] = words
             && is(name, "select")
         {
@@ -150,14 +150,14 @@ impl<'r, 'a> Calls<'r, 'a> {
             }
             (Action::Procedure(parse), ..) => {
                 let (Procedure { shape, body, .. }, position) = (parse(args)?, self.position());
-                let mut data = Access { recorder: self.recorder, position, level: self.eval.level };
+                let mut data = Access { recorder: self.recorder, position };
                 shape.write(&[(position, body(&mut data)?)], out);
             }
             // This has the pipeline run it alone, so that no neighbour waits for its search.
-            (_, _, "keys") if self.eval.level >= Level::THIRD && self.eval.is_merged => {
+            (_, _, "keys") if self.eval.is_merged => {
                 return Err(Error::TransactionTooLarge);
             }
-            (_, _, "keys") if self.eval.level >= Level::THIRD => {
+            (_, _, "keys") => {
                 let position = self.position();
                 let names = self.patterns.keys(pattern(args[0])?, position, self.recorder)?;
                 let declared = &self.eval.words[..self.eval.keys];

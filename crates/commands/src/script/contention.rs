@@ -200,7 +200,7 @@ impl Execution {
         host: &dyn ScriptHost,
     ) -> Option<Box<[Write]>> {
         let slots = host.slot_map();
-        if !self.may_run_elsewhere(run, host)
+        if !self.may_run_elsewhere(run)
             || !run.writes()
             || (self.program.token.is_none() && run.has_one_shard(slots))
         {

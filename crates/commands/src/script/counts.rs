@@ -4,13 +4,13 @@
 //! to the program. A channel's name may change from run to run, so it also adds [excerpts](Excerpt) of its subscriptions. A leader that
 //! needs a count which follows from neither gives up.
 //!
-//! All this takes the place of the first script's key, which is empty. A leader of 0.2.0 ignores that, and counts 0.
+//! All this takes the place of the first script's key, which is empty.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skein_data::script::Source;
-use skein_data::{Blob, Level, Op, Step, Transaction};
+use skein_data::{Blob, Op, Step, Transaction};
 
 use crate::node::ScriptHost;
 use crate::subscribers::Excerpt;
@@ -49,14 +49,6 @@ impl Counts {
             .or_else(|| source.receivers(&id.0, is_sharded, budget_bytes))?;
         self.known.insert(id, count);
         Some(count)
-    }
-
-    /// Whether any leader would count right, or give up.
-    pub fn can_go_with(&self, program: &Transaction, host: &dyn ScriptHost) -> bool {
-        self.known.is_empty()
-            || program.scripts().all(|eval| eval.level >= Level::THIRD)
-            || host.subscribers().is_none_or(|all| all.is_empty())
-            || host.peers_can_read(Level::THIRD)
     }
 
     pub fn added_to(&self, program: &Arc<Transaction>, host: &dyn ScriptHost) -> Arc<Transaction> {

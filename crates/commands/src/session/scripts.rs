@@ -131,7 +131,7 @@ impl Scripts {
             }
         }
         let mut execution = Execution::new(program, node);
-        execution.doubts_level = !is_known && level < Level::GROUPS;
+        execution.doubts_level = !is_known && level < Level::NEWEST;
         execution.visible_shard = visible_shard;
         if is_merged(&execution) {
             execution.inherit(std::mem::take(&mut self.legacy));

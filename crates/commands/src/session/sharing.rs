@@ -1,7 +1,5 @@
 //! Where the units that share a transaction begin, so that they can do without each other if a shard fails.
 
-use skein_data::Level;
-
 use super::pipeline::Entry;
 use super::{RequestId, Session};
 use crate::NodeInfo;
@@ -11,7 +9,7 @@ use crate::script::CALL_BITS;
 impl Session {
     /// The first position of each unit of this [`Request::Run`](super::Request::Run), if there are several. A batch has others.
     pub fn unit_starts(&self, id: RequestId, node: &impl NodeInfo) -> Option<Vec<u32>> {
-        if self.pipeline_request != Some(id) || node.level() < Level::THIRD {
+        if self.pipeline_request != Some(id) {
             return None;
         }
         let has_script = |plan: &Plan| plan.transaction.scripts().next().is_some();

@@ -134,7 +134,7 @@ impl Command {
             keys: Keys::None,
             writes: false,
             needs,
-            since: Level::FIRST,
+            since: Level::OLDEST,
             scope: Scope::Anywhere,
             uses: match action {
                 Action::Local(_) => Uses::State,
@@ -175,6 +175,7 @@ impl Command {
         Self { uses, ..self }
     }
 
+    #[allow(dead_code, reason = "not every level adds a command")]
     const fn since(self, since: Level) -> Self {
         Self { since, ..self }
     }
@@ -375,12 +376,12 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("xtrim", -4, streams::xtrim, "Removes the oldest entries.").writes(First),
             data("xdel", -3, streams::xdel, "Removes entries.").writes(First),
             data("xsetid", -3, streams::xsetid, "Sets the id that new entries must exceed.").writes(First),
-            data("xgroup", -2, groups::xgroup, "Adds, moves and removes consumer groups and consumers.").writes(Second).since(Level::GROUPS),
-            data("xreadgroup", -7, groups::xreadgroup, "Gives a consumer entries that are new to its group, or its own again.").writes(Streams).waits(blocking::xreadgroup).since(Level::GROUPS),
-            data("xack", -4, groups::xack, "Acknowledges pending entries.").writes(First).since(Level::GROUPS),
-            data("xpending", -3, groups::xpending, "Describes a group's pending entries.").reads(First).since(Level::GROUPS),
-            data("xclaim", -6, groups::xclaim, "Gives pending entries to another consumer.").writes(First).since(Level::GROUPS),
-            data("xautoclaim", -6, groups::xautoclaim, "Finds idle pending entries, and claims them.").writes(First).since(Level::GROUPS),
+            data("xgroup", -2, groups::xgroup, "Adds, moves and removes consumer groups and consumers.").writes(Second),
+            data("xreadgroup", -7, groups::xreadgroup, "Gives a consumer entries that are new to its group, or its own again.").writes(Streams).waits(blocking::xreadgroup),
+            data("xack", -4, groups::xack, "Acknowledges pending entries.").writes(First),
+            data("xpending", -3, groups::xpending, "Describes a group's pending entries.").reads(First),
+            data("xclaim", -6, groups::xclaim, "Gives pending entries to another consumer.").writes(First),
+            data("xautoclaim", -6, groups::xautoclaim, "Finds idle pending entries, and claims them.").writes(First),
         ]),
         ("generic", &[
             procedure("copy", -3, copy::copy, "Copies a key's value and time to live.").writes(FirstTwo),

@@ -3,7 +3,7 @@
 use skein_commands::script::{Execution, Next, ScriptHost, rerun};
 use skein_commands::{Request, Session};
 use skein_data::script::Source;
-use skein_data::{Key, Level, Op, Record, ShardTime, SlotMap};
+use skein_data::{Key, Op, Record, ShardTime, SlotMap};
 
 use crate::memory::Memory;
 use crate::turns::{ask, send};
@@ -124,11 +124,11 @@ fn a_leader_uses_the_counts_of_the_clients_node_or_gives_up() {
     assert!(counts.eq([1]));
 }
 
-/// The counts that a leader gives a script at this level, whose first run took `n` to be 6 instead of 1.
-fn leaders_counts(memory: &mut Memory, level: Level, channels: &str) -> Option<Vec<u32>> {
+/// The counts that a leader gives a script whose first run took `n` to be 6 instead of 1.
+fn leaders_counts(memory: &mut Memory, channels: &str) -> Option<Vec<u32>> {
     let session = &mut Session::new(9);
     ask(memory, session, "SET {a} 5");
-    (memory.guesses, memory.level) = (Some(memory.records.clone()), Some(level));
+    memory.guesses = Some(memory.records.clone());
     let publish = "sum = sum + redis.call('PUBLISH', '{a}' .. name, 'm')";
     let body = format!("for _, name in ipairs({{{channels}}}) do {publish} end");
     send(session, &format!("EVAL \"local n, sum = redis.call('INCR', '{{a}}'), 0 {body} return sum\" 0"));
@@ -145,7 +145,7 @@ fn leaders_counts(memory: &mut Memory, level: Level, channels: &str) -> Option<V
 #[test]
 fn a_leader_counts_for_many_channels_and_for_those_that_depend_on_the_data() {
     let memory = &mut Memory::default();
-    assert_eq!(leaders_counts(memory, Level::GROUPS, "'order:' .. n"), Some(vec![0]));
+    assert_eq!(leaders_counts(memory, "'order:' .. n"), Some(vec![0]));
 
     let users = (0..1_000).map(|number| format!("{{a}}user:{number}"));
     let mut listener = subscriber(memory, "SUBSCRIBE", users);
@@ -154,13 +154,8 @@ fn a_leader_counts_for_many_channels_and_for_those_that_depend_on_the_data() {
         &mut listener,
         "SUBSCRIBE {a}order:1 ; PSUBSCRIBE *r:1 {a}order:[12] {a}order:1* {a}order:6* x*",
     );
-    assert_eq!(leaders_counts(memory, Level::THIRD, "'order:' .. n, 'cart:' .. n"), Some(vec![4, 0]));
+    assert_eq!(leaders_counts(memory, "'order:' .. n, 'cart:' .. n"), Some(vec![4, 0]));
     let many = String::from_iter((20..60).map(|number| format!("'user:{number}',")));
-    assert_eq!(leaders_counts(memory, Level::THIRD, &many), Some(vec![1; 40]));
-    assert_eq!(leaders_counts(memory, Level::THIRD, "'user:' .. n"), None, "too many subscriptions are near");
-    assert_eq!(
-        leaders_counts(memory, Level::GROUPS, "'order:' .. n"),
-        None,
-        "a leader of 0.2.0 would count 0"
-    );
+    assert_eq!(leaders_counts(memory, &many), Some(vec![1; 40]));
+    assert_eq!(leaders_counts(memory, "'user:' .. n"), None, "too many subscriptions are near");
 }

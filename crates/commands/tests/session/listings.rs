@@ -2,7 +2,7 @@
 
 use skein_commands::{Request, Session};
 use skein_data::script::Listing;
-use skein_data::{Answer, Level, Op};
+use skein_data::{Answer, Op};
 
 use crate::fetching::{ask, ask_while, eval};
 use crate::memory::Memory;
@@ -26,8 +26,6 @@ fn a_script_lists_the_keys_as_its_own_writes_have_left_them() {
     ] {
         assert_eq!(eval(memory, &listing(first, pattern)), names);
     }
-    memory.level = Some(Level::GROUPS);
-    assert!(eval(memory, &listing("", "*")).contains("not allowed from script"));
 }
 
 #[test]

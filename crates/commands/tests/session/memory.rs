@@ -55,7 +55,7 @@ impl Memory {
     }
 
     fn run_with(&mut self, transaction: Transaction, quotas: &[u32]) -> Result<Answer, &'static str> {
-        assert_within_limits(&transaction, self.level());
+        assert_within_limits(&transaction);
         self.transactions += 1;
         self.steps += transaction.steps.len();
         let mut parts = transaction.clone().split(self.slot_map());
@@ -119,7 +119,7 @@ impl Memory {
     }
 }
 
-fn assert_within_limits(Transaction { steps, token }: &Transaction, level: skein_data::Level) {
+fn assert_within_limits(Transaction { steps, token }: &Transaction) {
     assert!(token.is_some() || !steps.is_empty(), "an empty transaction left the session");
     let is_of_procedure = |position: u32| position.trailing_ones() >= 14 + 2 * (position >> 31);
     // A run that has reached the limit still says so, and whether it has read the time.
@@ -130,11 +130,10 @@ fn assert_within_limits(Transaction { steps, token }: &Transaction, level: skein
     assert!(steps.iter().all(|step| step.key.name.len() <= MAX_KEY_BYTES));
     let bytes: usize = steps.iter().map(|step| step.key.name.len() + step.op.payload_bytes()).sum();
     assert!(bytes <= MAX_TRANSACTION_BYTES);
-    // From level 3 a script's steps are bound by their cost instead.
+    // A script's steps are bound by their cost instead.
     let cost_bytes =
         (steps.len() - steps.len().min(2)) as u64 * skein_data::limits::RECORD_COST_BYTES + bytes as u64;
-    let is_affordable = level >= skein_data::Level::THIRD
-        && steps.iter().any(skein_data::script::is_ending)
+    let is_affordable = steps.iter().any(skein_data::script::is_ending)
         && !steps.iter().any(|step| is_of_procedure(step.position))
         && cost_bytes <= skein_data::script::Recorder::MAX_COST_BYTES;
     assert!(is_affordable || (steps.len() <= 2 * MAX_STEPS && counted.count() <= MAX_STEPS));

@@ -114,7 +114,6 @@ pub enum ControlOp {
     /// At `handover.from`: opens, changes or closes its claim to replace a server, and outputs its counter.
     Succession(Succession),
     /// At the shards that stay active: goes on to a roster in which others are leaving or removed, unless those may have a slot.
-    /// It needs [level 3](crate::Level::THIRD).
     Evict {
         /// That roster.
         next: Arc<MapChanges>,
@@ -123,7 +122,7 @@ pub enum ControlOp {
         /// The version of the roster that it follows.
         after: u32,
     },
-    /// At the target: has it record its changes for so many milliseconds, as the source does. It needs [level 3](crate::Level::THIRD).
+    /// At the target: has it record its changes for so many milliseconds, as the source does.
     Record(u64),
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use skein_data::{Level, ShardId, SlotRange};
+use skein_data::{ShardId, SlotRange};
 
 use super::CHECK_US;
 use crate::context::Context;
@@ -249,14 +249,13 @@ impl Listener {
             let needs_check = leg.needed > leg.checked || leg.from == Bookmark::Now;
             // A further check would replace the one that the leader holds, and wait for later messages.
             if leg.polled_us.is_none() || is_overdue || (leg.needed > leg.asked && leg.asked <= leg.checked) {
-                let names_slots = needs_check && cx.settings.level >= Level::THIRD;
-                if !names_slots || leg.asked <= leg.checked {
+                if !needs_check || leg.asked <= leg.checked {
                     leg.asked = leg.needed;
                 }
                 leg.polled_us = Some(cx.now_us);
                 let check = if needs_check { Some(leg.asked) } else { is_overdue.then_some(0) };
                 let poll = Poll { range: leg.range, from: leg.from, check };
-                let request = match names_slots {
+                let request = match needs_check {
                     true => Request::Check(Box::new((poll, leg.slots_to_check(&self.joining)))),
                     false => Request::Poll(Box::new(poll)),
                 };

@@ -399,8 +399,7 @@ impl Delegate {
         if incarnation != self.incarnation {
             self.origin = cx.origin();
             // A shard with more old disks than it tolerates may reach an incarnation twice, even at the same wall time.
-            let is_salted = cx.settings.level >= skein_data::Level::THIRD;
-            let salt = if is_salted { cx.settings.id_salt % SALTED_SEQUENCES } else { 0 };
+            let salt = cx.settings.id_salt % SALTED_SEQUENCES;
             let first = cx.wall_us / SEQUENCE_STEP_US * SEQUENCE_STEP_US + salt;
             self.next_sequence = self.next_sequence.max(first);
         }

@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use skein_data::{Level, Map, ShardId};
+use skein_data::{Map, ShardId};
 
 use super::timekeeping::Timekeeper;
 use super::{Entry, Env, TxnTable};
@@ -162,11 +162,8 @@ pub(super) fn has_open_with(shard: ShardId, txn_table: &TxnTable) -> bool {
 pub(super) fn answer_ended(to: NodeId, mut ids: Vec<TxnId>, env: &mut Env) {
     env.cx.count_steps(ids.len());
     let txn_table = env.txn_table;
-    let has_level = env.cx.settings.level >= Level::THIRD;
-    let is_closed = has_level && txn_table.shard_state.roster.is_closed(env.cx.me.shard);
-    if has_level {
-        ask_for_lost_horizons(&ids, env);
-    }
+    let is_closed = txn_table.shard_state.roster.is_closed(env.cx.me.shard);
+    ask_for_lost_horizons(&ids, env);
     ids.retain(|id| {
         txn_table.ended.get(*id).is_some()
             || ((is_closed || txn_table.is_released(*id)) && !txn_table.open.contains_key(id))

@@ -4,12 +4,12 @@
 //! of which any node has heard, and both ends of that will act on it. A target that abandoned the flip would first delete the rows, and a
 //! source would first serve the slots again. So news of the move overrules the refusal.
 //!
-//! That news comes just before the refusal, but may be lost alone. So from level 3 a leader asks for it before it gives a flip up.
+//! That news comes just before the refusal, but may be lost alone. So a leader asks for it before it gives a flip up.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use skein_data::{Control, ControlOp, Handover, Level, MapChanges, Timestamp, Verdict};
+use skein_data::{Control, ControlOp, Handover, MapChanges, Timestamp, Verdict};
 use skein_multicast::Phase;
 
 use super::{Env, Open, Scheduler};
@@ -39,7 +39,7 @@ impl Scheduler {
         let flip = self.open.get(&id).filter(|open| self.flipped(open).is_some());
         let Some(open) = flip else { return false };
         let may_be_decided = open.progress.is_undecided() && !open.may_be_abandoned();
-        let other = open.others().next().filter(|_| may_be_decided && env.cx.settings.level >= Level::THIRD);
+        let other = open.others().next().filter(|_| may_be_decided);
         self.finish_lost_flip(id, env)
             || other.inspect(|&shard| env.directory.ask(shard, Request::AskMoves(id), env.cx)).is_some()
     }

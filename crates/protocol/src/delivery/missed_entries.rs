@@ -7,8 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use skein_data::{
-    Blob, CollectionOp, Key, Level, Op, Output, Part, Step, StreamId, StreamOp, Timestamp, Verdict, View,
-    run_within,
+    Blob, CollectionOp, Key, Op, Output, Part, Step, StreamId, StreamOp, Timestamp, Verdict, View, run_within,
 };
 
 use super::Scheduler;
@@ -85,7 +84,7 @@ impl Scheduler {
     /// Call it before running a part.
     #[inline]
     pub(super) fn read_for_waiters(&mut self, part: &Part, store: &impl View, cx: &Context) {
-        if self.awaited.is_empty() || cx.settings.level < Level::THIRD {
+        if self.awaited.is_empty() {
             return;
         }
         let mut left_bytes = ALLOWANCE_BYTES;

@@ -9,8 +9,6 @@
 //!
 //! One full disk among three stops nothing. That replica acks until its reserve is used up, and is then left behind.
 
-use skein_data::Level;
-
 use super::{Group, Log};
 use crate::context::Context;
 use crate::{Health, Index, MAX_REPLICAS, NodeId};
@@ -77,8 +75,7 @@ impl FullDisks {
             self.tell_us = cx.now_us + cx.timing.quorum_us / REPEATS;
             let full = self.own.then_some(Health::DiskFull);
             let slack = (self.own && self.has_own_slack).then_some(Health::HasSlack);
-            let depleted =
-                (self.own && cx.settings.level >= Level::THIRD).then_some(Health::Depleted(self.is_depleted));
+            let depleted = self.own.then_some(Health::Depleted(self.is_depleted));
             let small = self.own_small_margin_bytes.map(Health::SmallMargin);
             for message in [full, slack, depleted, small].into_iter().flatten() {
                 cx.replicas_of(cx.me.shard).for_each(|replica| cx.send(replica, message.clone()));

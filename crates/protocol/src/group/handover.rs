@@ -214,12 +214,10 @@ impl Group {
         let timeout_us = SUCCESSOR_TIMEOUT_QUORUMS * cx.timing.quorum_us;
         self.handover.successor.take_if(|successor| cx.now_us - successor.heard_us > timeout_us);
         // A promotion cannot be cancelled, and a successor that comes back takes over without notice.
-        let has_level = cx.settings.level >= skein_data::Level::THIRD;
-        self.handover.is_succeeded &= has_level;
         self.handover.is_succeeded |=
             self.is_retired(cx) || self.handover.successor.is_some_and(|it| it.wants_drain);
         // So does one that was never a learner. Only the claim tells of that, and it outlasts a restart too.
-        self.handover.is_draining = self.handover.is_succeeded || (self.handover.is_claimed() && has_level);
+        self.handover.is_draining = self.handover.is_succeeded || self.handover.is_claimed();
 
         // A peer that has answered may have fallen silent, and the shard must not wait for the recovery's long timeout.
         if self.handover.retry_us.take_if(|retry_us| cx.now_us >= *retry_us).is_some()

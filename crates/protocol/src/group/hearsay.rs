@@ -91,7 +91,7 @@ impl Group {
         }
         let own = self.committed_history();
         let is_ahead = |its: &History| its.end().index > own.end().index && !own.has_forked_from(its);
-        if !self.may_lag(cx) || !self.hearsay.history_of(from, cx).is_some_and(is_ahead) {
+        if !self.may_lag() || !self.hearsay.history_of(from, cx).is_some_and(is_ahead) {
             return Some(theirs);
         }
         let (known, is_contradicted) = (self.hard.epochs, self.hearsay.is_contradicted(from, cx));
@@ -125,9 +125,8 @@ impl Group {
         }
     }
 
-    fn may_lag(&self, cx: &Context) -> bool {
-        cx.settings.level >= skein_data::Level::THIRD
-            && !matches!(self.phase, Phase::Leader(_))
+    fn may_lag(&self) -> bool {
+        !matches!(self.phase, Phase::Leader(_))
             && self.incarnation.is_none_or(|round| self.committed().ballot.round < round)
     }
 

@@ -7,7 +7,7 @@
 //!
 //! Among five, the majority may also need quick followers, if the other replicas are silent. Those may be cut off from the leader alone,
 //! and then a follower could do better. So the leader has its followers [search](Search) for them, and stays only if none is found.
-//! Every majority that one of them could lead or join then needs the same disks. From level 3, a leader whose own disk is slow searches too, and
+//! Every majority that one of them could lead or join then needs the same disks. So a leader whose own disk is slow searches too, and
 //! hands over only if the others [may do without it](SlowPeers::may_do_without).
 //!
 //! A slow disk may turn out to hang, and a write that has been sent cannot be refused. So a leader that has waited `quorum_us`

@@ -8,7 +8,7 @@
 //! clocks' drift, to each deadline. So no key ends early. The flip waits until the target has passed the shifted time of the seal, so
 //! no lifetime grows.
 
-use skein_data::{Answer, Control, ControlOp, Export, Handover, Key, Level, MoveId, Output, Rejection, Rows};
+use skein_data::{Answer, Control, ControlOp, Export, Handover, Key, MoveId, Output, Rejection, Rows};
 use skein_format::DRIFT;
 
 use super::loads::{Loads, is_passing};
@@ -313,7 +313,7 @@ impl Attempt {
         } else if rounds == 0 || (rounds < MAX_ROUNDS && pending_bytes > chunk_bytes as u64) {
             // The ticks that go with each control can all be lost.
             let table = tools.env.txn_table;
-            if rounds == 0 && table.records() && tools.env.cx.settings.level >= Level::THIRD {
+            if rounds == 0 && table.records() {
                 self.send(ControlOp::Record(table.records_until_ms - table.window.now_ms), tools);
             }
             self.phase = Phase::CatchingUp { rounds: rounds + 1, left_bytes: pending_bytes.max(1) };

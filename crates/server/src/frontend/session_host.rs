@@ -81,10 +81,6 @@ impl ScriptHost for SessionHost {
         Some(&self.subscribers)
     }
 
-    fn peers_can_read(&self, level: Level) -> bool {
-        self.membership.levels.peers_can_read(level)
-    }
-
     fn hot_keys(&self) -> Option<&HotKeys> {
         Some(&self.scripts.hot_keys)
     }

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use skein_config::Config;
-use skein_data::{Level, RosterChange};
+use skein_data::RosterChange;
 use skein_monitoring::SlotLoad;
 use skein_protocol::{MoveError, MoveOrder, MoveReport};
 use tokio::sync::oneshot;
@@ -29,10 +29,6 @@ pub(super) async fn resize(
     State(node): State<Arc<Observer>>,
     Json(change): Json<RosterChange>,
 ) -> Result<(), (StatusCode, String)> {
-    if matches!(change, RosterChange::Evict(_)) && node.membership.levels.get().active < Level::THIRD {
-        let why = "a shard that is down can be removed only once the upgrade has been finalized";
-        return Err((StatusCode::CONFLICT, why.to_owned()));
-    }
     let map = node.stats.loop_stats.lock().slots.clone();
     let roster = map.and_then(|map| map.roster_after(&change)).ok_or(explain(MoveError::OtherRoster))?;
     // Every node will run with this config, and a shard's entry cannot be taken back.

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use skein_data::{Level, ShardId};
+use skein_data::ShardId;
 use skein_protocol::{NodeId, Role};
 use tokio::time::{sleep, timeout};
 
@@ -53,7 +53,7 @@ async fn send_clients_away(node: &Observer) -> ! {
 async fn is_own_fault(node: &Arc<Observer>, shard: ShardId, failed: &[ShardId]) -> bool {
     let (me, replicas) = (node.membership.me, node.membership.config.replicas());
     let reached = node.count_reached(shard).await;
-    if reached == replicas || node.membership.levels.get().active < Level::THIRD {
+    if reached == replicas {
         return false;
     }
     let peers = (0..replicas as u8).map(|replica| NodeId { replica, ..me }).filter(|&peer| peer != me);

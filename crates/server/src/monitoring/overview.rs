@@ -96,7 +96,7 @@ pub(crate) enum Question {
     Plain,
     /// See [`Observer::status_with_links`]. Earlier releases answer it like the other.
     WithLinks,
-    /// See [`Observer::count_reached`]. It needs level 3.
+    /// See [`Observer::count_reached`].
     Reach(ShardId),
 }
 

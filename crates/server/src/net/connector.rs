@@ -191,24 +191,8 @@ impl Connector {
             Purpose::Ping => self.membership.own().clone(),
             _ => self.membership.predecessor().ok_or(ErrorKind::NotConnected)?.clone(),
         };
-        let generations = (self.membership.own().generation, wanted.generation);
-        let hello = Hello {
-            cluster: self.membership.config.cluster,
-            shape: self.shape(),
-            from: self.membership.me,
-            to,
-            generations,
-            purpose,
-            levels: self.membership.levels.get(),
-        };
-        let hello = postcard::to_stdvec(&hello).expect("a hello can be encoded");
         let exchange = async {
-            let tcp = TcpStream::connect(&*self.names.resolve(&wanted.peer).await?).await?;
-            let mut stream = match &self.keys {
-                Some(keys) => keys.dial(identity(to, wanted.generation), tcp).await?,
-                None => local_users::check_listener(&tcp).map(|()| Stream::Left(tcp))?,
-            };
-            send(&mut stream, &[&MAGIC[..], &line(&hello), &self.encode_successors()].concat()).await?;
+            let mut stream = self.say_hello(to, &wanted, purpose, &self.encode_successors()).await?;
             let why = read_line(&mut stream).await?;
             if why == REMOVED.as_bytes() && !self.is_cut() {
                 self.shutdown.end(Err(Error::Removed));
@@ -242,6 +226,49 @@ impl Connector {
             ),
             _ => error,
         })
+    }
+
+    /// The active level of a peer that runs. Neither side learns of any replacement, so a learner or a spare may ask too.
+    pub async fn ask_level(&self, to: NodeId) -> io::Result<Level> {
+        let exchange = async {
+            let wanted = self.membership.config_of(to);
+            let mut stream = self.say_hello(to, &wanted, Purpose::Ping, &frame(&[])).await?;
+            // That is all that release 0.1.0 says.
+            if read_line(&mut stream).await?.starts_with(b"it speaks another version") {
+                return Ok(Level::FIRST);
+            }
+            read_frame(&mut stream).await?;
+            let levels = postcard::from_bytes::<Levels>(&read_line(&mut stream).await?);
+            Ok(levels.map_err(io::Error::other)?.active)
+        };
+        timeout(HANDSHAKE_TIMEOUT, exchange).await?
+    }
+
+    /// Connects, and sends the dialler's part of the handshake.
+    async fn say_hello(
+        &self,
+        to: NodeId,
+        wanted: &NodeConfig,
+        purpose: Purpose,
+        successors: &[u8],
+    ) -> io::Result<Stream> {
+        let hello = Hello {
+            cluster: self.membership.config.cluster,
+            shape: self.shape(),
+            from: self.membership.me,
+            to,
+            generations: (self.membership.own().generation, wanted.generation),
+            purpose,
+            levels: self.membership.levels.get(),
+        };
+        let hello = postcard::to_stdvec(&hello).expect("a hello can be encoded");
+        let tcp = TcpStream::connect(&*self.names.resolve(&wanted.peer).await?).await?;
+        let mut stream = match &self.keys {
+            Some(keys) => keys.dial(identity(to, wanted.generation), tcp).await?,
+            None => local_users::check_listener(&tcp).map(|()| Stream::Left(tcp))?,
+        };
+        send(&mut stream, &[&MAGIC[..], &line(&hello), successors].concat()).await?;
+        Ok(stream)
     }
 
     fn is_replaced(&self, hello: &Hello) -> bool {

@@ -2,6 +2,7 @@
 
 mod first_start;
 mod joining;
+mod old_levels;
 mod ports;
 mod reload;
 mod spare;
@@ -116,8 +117,8 @@ async fn serve(
 
     let is_checked = ports::try_check_not_running(&connector).await?;
     let Listeners { clients, peers, http } = Listeners::open(membership.own(), is_rolling)?;
-    folder.check_place(&membership, &dir)?;
-    membership.check_not_replaced()?;
+    folder.check_place(&membership, &dir).and_then(|()| membership.check_not_replaced())?;
+    old_levels::leave(&connector, &seals).await?;
 
     let observer = Arc::new(Observer {
         membership: membership.clone(),
@@ -214,9 +215,6 @@ fn open(
     let seal = seals.open(membership)?;
     let Loaded { mut log, stored, reader, writer, checkpoint } = skein_disk::load(&host, dir, memory_bytes)?;
     let sealed_epoch = log.attach_seal(seal, &stored);
-    if membership.levels.get().active < skein_data::Level::THIRD {
-        log.seal().forget_handovers();
-    }
     let (kept_seals, seal_claim) = (log.seal().kept(), log.seal().claim());
     tracing::info!(id = membership.own().id, data = %folder.path.display(), checkpoint = checkpoint.position.index, blocks = stored.blocks.len(), resumes = sealed_epoch.is_some(), "started");
 

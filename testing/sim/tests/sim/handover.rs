@@ -193,7 +193,7 @@ fn a_learner_whose_log_hangs_has_not_caught_up() -> TestResult {
 /// Only `c` has the write. Its learner has lost its disk too, and takes its place before the others have copied the log.
 #[test]
 fn an_unsafe_recovery_does_not_take_an_empty_learner_for_the_best_log() -> TestResult {
-    [Level::GROUPS, Level::NEWEST].into_iter().try_for_each(promote_an_empty_learner_in_an_unsafe_recovery)
+    [Level::OLDEST, Level::NEWEST].into_iter().try_for_each(promote_an_empty_learner_in_an_unsafe_recovery)
 }
 
 fn promote_an_empty_learner_in_an_unsafe_recovery(level: Level) -> TestResult {

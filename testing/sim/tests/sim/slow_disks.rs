@@ -348,7 +348,7 @@ fn five_replicas_take_turns_until_one_can_lead_across_broken_links() -> TestResu
         ("..shh", "ab ba", 2_459),
         ("hs...", "de", 2_049),
     ] {
-        for level in [Level::GROUPS, Level::NEWEST] {
+        for level in [Level::OLDEST, Level::NEWEST] {
             let commits = commits_across_broken_links(replicas, cuts, save_ms, level)?;
             ensure(commits >= 7, (replicas, level, commits))?;
         }

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use skein_cluster::{ClusterStatus, LearnerState, NodeId, NodeReport, RemoteCluster, Turn};
-use skein_data::Level;
 
 use super::checks::{check_peers, learner_state};
 use super::{Args, load, status_of};
@@ -109,7 +108,7 @@ pub fn wait_for_last_answers(cluster: &RemoteCluster, checked: &ClusterStatus, p
     // One that has stalled or recovers is not active, but serves clients all the same.
     let has_clients = |old: &NodeReport| {
         let status = old.status.as_ref().filter(|_| old.id == checked.node(place).id);
-        status.is_some_and(|it| it.levels.active >= Level::THIRD && !it.has_closed_clients)
+        status.is_some_and(|it| !it.has_closed_clients)
     };
     let began = Instant::now();
     while has_clients(checked.node(place))

@@ -91,26 +91,3 @@ fn the_feed_passes_over_no_write_to_a_new_shard_whose_source_has_lost_the_move()
     let (cluster, cursor) = lose_a_move_to_a_new_shard(|cluster, [_, wallet]| overwrite(cluster, wallet));
     until_it_fails(&cluster, &cursor, &[]);
 }
-
-#[test]
-fn receipts_begin_with_level_3_and_none_is_missed_before() {
-    let cluster = Cluster::start_like(Spec { level: Some(skein_data::Level::GROUPS), ..Spec::default() }, 2);
-    let (cursor, [seat, wallet]) =
-        (Lines::start(&cluster).stop(), [0, 1].map(|shard| cluster.key(shard, "n")));
-    let read_and_write = |value| {
-        cluster.ask("s0a", &["MULTI", &format!("GET {wallet}"), &format!("SET {seat} {value}"), "EXEC"]);
-    };
-    read_and_write("old");
-    // The loss goes unnoticed, since the second shard was to record no receipt.
-    cluster.roll_back_some_after(&SECOND, || (read_and_write("lost"), overwrite(&cluster, &seat)));
-    let mut feed = Lines::resume(&cluster, &cursor);
-    for value in ["old", "lost", "last"] {
-        assert_eq!(feed.transaction(), json!([set(&seat, value)]));
-    }
-    succeeds(&mut skein(cluster.local.dir(), "upgrade --finalize"));
-    read_and_write("new");
-    assert_eq!(feed.transaction(), json!([set(&seat, "new")]));
-    let cursor = feed.stop();
-    cluster.roll_back_some_after(&SECOND, || (read_and_write("torn"), overwrite(&cluster, &seat)));
-    until_it_fails(&cluster, &cursor, &[]);
-}

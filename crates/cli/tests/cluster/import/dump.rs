@@ -1,14 +1,13 @@
 //! `DUMP` and `RESTORE`, beside a real Redis.
 
 use skein_client::{Command, Connection, Error, Reply};
-use skein_cluster::{Address, Spec};
-use skein_data::Level;
+use skein_cluster::Address;
 use skein_data::limits::MAX_VALUE_BYTES;
 use skein_rdb::payload::seal;
 use tokio::runtime::{Builder, Runtime};
 
-use super::{assert_has, contents, filled_redis, import};
-use crate::harness::{Cluster, fails_saying};
+use super::{assert_has, contents, filled_redis};
+use crate::harness::Cluster;
 use crate::redis::Redis;
 
 /// A connection that carries any bytes.
@@ -67,27 +66,6 @@ fn payloads_go_from_redis_to_skein_and_back() {
     }
     assert_has(cluster.connect("s0a"), &source);
     assert_has(redis.connect(), &source);
-}
-
-#[test]
-fn nothing_makes_a_consumer_group_before_its_level_is_active() {
-    let Some(redis) = filled_redis(&[], 1) else { return };
-    let cluster = Cluster::start_like(Spec { level: Some(Level::FIRST), ..Spec::default() }, 1);
-    let (mut source, mut skein) = (Binary::open(&redis.address), Binary::open(&cluster.node("s0b").client));
-    fails_saying(&mut import(&cluster, redis.save()), "--finalize");
-    for commands in [
-        "RESTORE a 0 $",
-        "EVAL return(redis.call('RESTORE','a',0,ARGV[1])) 0 $",
-        "XGROUP CREATE a g 0 MKSTREAM",
-        "XINFO CONSUMERS a g",
-    ] {
-        skein.fails_saying(commands, &source.dump("stream:1"), "--finalize");
-    }
-    assert_eq!(skein.ask("DBSIZE", &[]), Reply::Integer(0));
-    assert_eq!(
-        skein.ask("RESTORE a 0 $; XINFO GROUPS a", &source.dump("stream:4")),
-        Reply::Array(Vec::new())
-    );
 }
 
 #[test]

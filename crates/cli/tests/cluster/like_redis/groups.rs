@@ -2,9 +2,6 @@
 //!
 //! Entries become idle only by `XCLAIM … IDLE`, in steps that are far longer than the test.
 
-use skein_cluster::Spec;
-use skein_data::Level;
-
 use super::collections::{HIDES_LAG, Pair, in_script};
 use super::wire::{Wire, Words, words};
 use super::{Dealer, Redis};
@@ -41,25 +38,16 @@ const EDGES: &str = "XGROUP, XGROUP BAD, XGROUP HELP x, XGROUP CREATE u g, XGROU
     XAUTOCLAIM u g c 0 0 COUNT, XAUTOCLAIM u g c 0 +, XDEL u 5, XREADGROUP GROUP g d STREAMS u 0, XINFO STREAM u FULL, \
     XAUTOCLAIM u g c 999999 0, COMMAND GETKEYS XREADGROUP GROUP g c STREAMS a b 0 0, COMMAND GETKEYS XGROUP DESTROY a g";
 
-#[test]
-fn consumer_groups_get_the_replies_that_redis_gives() {
-    compare_at(Level::GROUPS);
-}
-
-/// Redis 7.0 has the lag wrong after a trim, as level 2 has.
-#[test]
-fn and_so_they_do_at_the_newest_level_but_for_their_lag() {
-    HIDES_LAG.set(true);
-    compare_at(Level::NEWEST);
-}
-
 fn compare_edges(skein: &mut Wire, redis: &mut Wire, edges: &str) {
     let edges = ["DEL u"].into_iter().chain(edges.split(", "));
     Pair { skein, redis, recent: &[] }.pipeline(&Vec::from_iter(edges.map(words)));
 }
 
-fn compare_at(level: Level) {
-    let cluster = Cluster::start_like(Spec { level: Some(level), ..Spec::default() }, 3);
+/// Redis 7.0 has the lag wrong after a trim.
+#[test]
+fn consumer_groups_get_the_replies_that_redis_gives_but_for_their_lag() {
+    HIDES_LAG.set(true);
+    let cluster = Cluster::start(3);
     let Some((redis, _)) = Redis::start(&cluster) else { return };
     let (mut dealer, mut recent) = (Dealer::new(), Vec::new());
     let mut wires = Vec::from_iter(cluster.ids().into_iter().flat_map(|id| {

@@ -1,4 +1,4 @@
-//! Consumer groups, which are what the second level adds.
+//! Streams and their consumer groups, through an upgrade.
 
 use skein_cluster::resp::Reply;
 
@@ -6,8 +6,8 @@ use super::*;
 use crate::harness::text;
 
 #[test]
-fn streams_work_on_mixed_nodes_and_groups_only_once_that_is_finalized() {
-    let (mut cluster, old) = of_release(Level::FIRST, Spec::default(), 2);
+fn streams_and_groups_work_on_mixed_nodes_and_after_finalizing() {
+    let (mut cluster, old) = of_previous_release(Spec::default(), 2);
     // Each release leads one shard, and follows in the other.
     ["s0a", "s1b"].into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
     ["s0a", "s1a"].into_iter().for_each(|id| cluster.make_leader(id));
@@ -27,16 +27,8 @@ fn streams_work_on_mixed_nodes_and_groups_only_once_that_is_finalized() {
             assert!(matches!(cluster.ask(id, &[format!("XINFO STREAM {stream}")]), Reply::Array(_)));
         }
     }
-    let create = |stream: &str| format!("XGROUP CREATE {stream} workers 0");
     for stream in &streams {
-        let script = format!("EVAL return(redis.call('XGROUP','CREATE',KEYS[1],'workers','0')) 1 {stream}");
-        for commands in [vec![create(stream)], vec!["MULTI".into(), create(stream)], vec![script]] {
-            let reply = cluster.ask("s0a", &commands);
-            assert!(
-                matches!(&reply, Reply::Error(why) if why.contains("skein upgrade --finalize")),
-                "{reply:?}"
-            );
-        }
+        assert_eq!(cluster.ask("s0a", &[format!("XGROUP CREATE {stream} workers 0")]), ok());
     }
 
     succeeds(cluster.tool("restart").arg("--binary").arg(old));
@@ -44,11 +36,10 @@ fn streams_work_on_mixed_nodes_and_groups_only_once_that_is_finalized() {
     succeeds(&mut cluster.tool("restart"));
     succeeds(&mut cluster.tool("upgrade --finalize"));
     for stream in &streams {
-        assert_eq!(cluster.ask("s1c", &[create(stream)]), ok());
         cluster.ask("s0b", &[format!("XREADGROUP GROUP workers ann STREAMS {stream} >")]);
     }
 
-    // The config of these nodes still has the first level.
+    // The config of these nodes still has the previous level.
     cluster.resize("add-shard");
     succeeds(&mut cluster.tool("move --slots 0-16383 --to 2"));
     for stream in &streams {
@@ -61,36 +52,4 @@ fn streams_work_on_mixed_nodes_and_groups_only_once_that_is_finalized() {
             "{id}: {log}"
         );
     }
-}
-
-#[test]
-fn a_node_of_an_added_shard_does_not_deny_groups_before_it_has_heard_the_level() {
-    let mut cluster = Cluster::start_like(Spec { level: Some(Level::FIRST), ..Spec::default() }, 1);
-    succeeds(&mut cluster.tool("upgrade --finalize"));
-    cluster.resize("add-shard");
-    let (old, new) = (["s0a", "s0b", "s0c"], ["s1a", "s1b", "s1c"]);
-    let start_empty = || {
-        for fault in [Fault::Kill, Fault::Wipe, Fault::Restart] {
-            new.into_iter().for_each(|id| cluster.fault(fault, id));
-        }
-        eventually("its port", || {
-            std::net::TcpStream::connect(cluster.node("s1c").client.to_string()).is_ok()
-        });
-        cluster.connect("s1c")
-    };
-    let read = "XREADGROUP GROUP workers ann STREAMS jobs >";
-
-    // It hears only nodes that are at the founding level too.
-    old.into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
-    let reply = start_empty().call(read).unwrap();
-    assert!(reply.is_error("REFUSED"), "{reply:?}");
-
-    // Its first clients wait for a second.
-    let began = std::time::Instant::now();
-    let mut client = start_empty();
-    let queuing = std::thread::spawn(move || client.pipeline(&["MULTI", read]).unwrap().pop().unwrap());
-    old.into_iter().for_each(|id| cluster.fault(Fault::Resume, id));
-    let reply = queuing.join().unwrap();
-    let has_given_up = reply.is_error("REFUSED") && began.elapsed() > Duration::from_secs(1);
-    assert!(!matches!(reply, Reply::Error(_)) || has_given_up, "{reply:?}");
 }

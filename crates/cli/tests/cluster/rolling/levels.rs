@@ -98,15 +98,6 @@ fn binding_cuts_off_an_old_node_that_is_connected_and_finalizing_can_be_repeated
 }
 
 #[test]
-fn a_node_that_is_only_bound_does_not_abort_a_block_that_may_have_committed_elsewhere() {
-    let cluster = Cluster::start_like(Spec { level: Some(Level::FIRST), ..Spec::default() }, 1);
-    assert!(post(&cluster, "s0a", &format!("/level/bind/{}", Level::NEWEST)).contains("200 OK"));
-    let reply =
-        cluster.connect("s0a").pipeline(&["MULTI", "XACK jobs workers 1", "EXEC"]).unwrap().pop().unwrap();
-    assert!(reply.is_error("REFUSED"), "{reply:?}");
-}
-
-#[test]
 fn after_finalizing_the_old_program_is_turned_away_and_old_or_empty_disks_are_bound() {
     let (cluster, old) = of_previous_release(Spec::default(), 1);
     let (copy, data) = (cluster.back_up("s0c"), cluster.local.data_dir("s0c"));

@@ -30,26 +30,15 @@ fn real_previous_program() -> Option<PathBuf> {
 }
 
 fn previous_program(scratch: &Path) -> PathBuf {
-    program_of(PREVIOUS, scratch)
-}
-
-/// The release whose newest level is `newest`.
-fn program_of(newest: Level, scratch: &Path) -> PathBuf {
-    let stand_in = format!("SKEIN_NEWEST_LEVEL={newest} exec {SKEIN:?} \"$@\"");
-    real_previous_program()
-        .filter(|_| newest == PREVIOUS)
-        .unwrap_or_else(|| program_in(&scratch.join("old"), &stand_in))
+    let stand_in = format!("SKEIN_NEWEST_LEVEL={PREVIOUS} exec {SKEIN:?} \"$@\"");
+    real_previous_program().unwrap_or_else(|| program_in(&scratch.join("old"), &stand_in))
 }
 
 /// A cluster that the previous release has founded and runs, and that program. Its faults start the new one.
 fn of_previous_release(spec: Spec, shards: u16) -> (Cluster, PathBuf) {
-    of_release(PREVIOUS, spec, shards)
-}
-
-fn of_release(newest: Level, spec: Spec, shards: u16) -> (Cluster, PathBuf) {
-    let (spec, mut old) = (Spec { level: Some(newest), ..spec }, PathBuf::new());
+    let (spec, mut old) = (Spec { level: Some(PREVIOUS), ..spec }, PathBuf::new());
     let mut cluster = Cluster::start_after(spec, shards, |local, scratch| {
-        old = program_of(newest, scratch);
+        old = previous_program(scratch);
         local.with_program(&old)
     });
     cluster.local = cluster.local.clone().with_program(SKEIN);

@@ -1,21 +1,19 @@
 //! Spares that have waited since before an upgrade, and whose claims are withdrawn.
 
-use std::ffi::OsStr;
 use std::fs;
 use std::process::Command;
 
 use skein_cluster::{Error, NodeConfig, NodeId};
 
-use super::real_previous_program;
 use crate::deployment::{Deployment, Server};
 use crate::harness::{SKEIN, TIMEOUT, eventually, ok, succeeds};
 use crate::healing::spares::{S0B, S0C, start};
 
 impl Deployment {
     /// Has the spare on host 5 accept a place, without starting its node.
-    fn accept(&mut self, place: NodeId, program: impl AsRef<OsStr>) -> NodeConfig {
+    fn accept(&mut self, place: NodeId) -> NodeConfig {
         let server = self.claim(5, place).unwrap();
-        let mut spare = Command::new(program);
+        let mut spare = Command::new(SKEIN);
         spare.args(["spare", "--listen", &server.client.to_string(), "--dir"]).arg(self.path("etc5"));
         self.spawn("spare", spare);
         eventually("it to listen", || {
@@ -31,11 +29,8 @@ impl Deployment {
     }
 
     /// The same for a spare of 0.2.0, which lists itself as a member.
-    fn accept_as_previous(&mut self, place: NodeId) -> NodeConfig {
-        if let Some(program) = real_previous_program() {
-            return self.accept(place, program);
-        }
-        let server = self.accept(place, SKEIN);
+    fn accept_as_member(&mut self, place: NodeId) -> NodeConfig {
+        let server = self.accept(place);
         self.list_as_member(place, &server);
         server
     }
@@ -51,7 +46,7 @@ impl Deployment {
 #[test]
 fn a_withdrawn_spare_takes_no_place_though_it_has_listed_itself_as_a_member() {
     let mut prod = start("--insecure --shards 2");
-    let server = prod.accept_as_previous(S0C);
+    let server = prod.accept_as_member(S0C);
     succeeds(&mut prod.skein("replace --dir prod s0c --cancel"));
 
     // This node shares the spare's config.
@@ -71,7 +66,7 @@ fn a_withdrawn_spare_takes_no_place_though_it_has_listed_itself_as_a_member() {
 fn a_withdrawn_spare_that_is_reset_can_take_another_place() {
     let mut prod = start("--insecure --shards 1");
     for (place, old, is_listed_as_member) in [(S0C, "s0c", false), (S0B, "s0b", true), (S0C, "s0c", false)] {
-        let server = prod.accept(place, SKEIN);
+        let server = prod.accept(place);
         if is_listed_as_member {
             prod.list_as_member(place, &server);
         }

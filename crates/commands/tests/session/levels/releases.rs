@@ -9,7 +9,7 @@ use skein_data::{Key, Level};
 use super::{ask, levels};
 use crate::memory::Memory;
 
-/// The newest comes first.
+/// The newest comes first. Release 0.3.0 saves what 0.2.0 does, byte for byte.
 const SAVED: [&str; 3] = [
     include_str!("../../saved/0.2.0.tsv"),
     include_str!("../../saved/0.2.0-level-1.tsv"),
@@ -29,16 +29,25 @@ fn block(commands: &str) -> String {
     format!("MULTI; ONCE t SENT 0; {commands}; INCRBY last 70; INCRBY last 7; EXEC")
 }
 
-fn rows(file: &str) -> impl Iterator<Item = [&str; 3]> {
+pub(super) fn rows(file: &str) -> impl Iterator<Item = [&str; 3]> {
     file.lines().map(|line| Vec::from_iter(line.split('\t')).try_into().expect("a line has three fields"))
+}
+
+/// A store in which the token `t` has this record.
+pub(super) fn with_token(hex: &str) -> Memory {
+    let bytes =
+        (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).expect("it is hex"));
+    let mut memory = Memory::default();
+    memory
+        .records
+        .insert(Key::token("t"), postcard::from_bytes(&Vec::from_iter(bytes)).expect("it is a record"));
+    memory
 }
 
 #[test]
 fn the_saved_answers_of_all_releases_read_the_same_at_every_level() {
     for [commands, hex, first] in SAVED.into_iter().flat_map(rows) {
-        let bytes = (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap());
-        let memory = &mut Memory::default();
-        memory.records.insert(Key::token("t"), postcard::from_bytes(&Vec::from_iter(bytes)).unwrap());
+        let memory = &mut with_token(hex);
         for level in levels() {
             if !ask(memory, &mut Session::new(1), level, commands).contains("needs level") {
                 let again = ask(memory, &mut Session::new(1), level, &block(commands));

@@ -1,4 +1,4 @@
-//! The operations on consumer groups, as the log stores them. All need [`Level::GROUPS`](crate::Level::GROUPS).
+//! The operations on consumer groups, as the log stores them.
 
 use serde::{Deserialize, Serialize};
 
@@ -103,9 +103,9 @@ pub enum GroupAction {
         /// In any order.
         pending: Vec<PendingEntry>,
     },
-    /// Outputs 1 if any entry is new to the group, else 0. It needs [`Level::THIRD`](crate::Level::THIRD).
+    /// Outputs 1 if any entry is new to the group, else 0.
     Peek,
-    /// Some [`Consumers`](Self::Consumers), in the order of their creation. It needs [`Level::THIRD`](crate::Level::THIRD).
+    /// Some [`Consumers`](Self::Consumers), in the order of their creation.
     SomeConsumers {
         /// They follow this one, or begin with the first if the group lacks it.
         after: Option<Blob>,
@@ -158,7 +158,7 @@ pub enum GroupsQuery {
     Details(u64),
     /// One string, for [`GroupContents::from_output`].
     Contents,
-    /// As [`Figures`](Self::Figures), but no lag includes trimmed entries. It needs [`Level::THIRD`](crate::Level::THIRD).
+    /// As [`Figures`](Self::Figures), but no lag includes trimmed entries.
     CountedFigures,
     /// The same for [`Details`](Self::Details).
     CountedDetails(u64),

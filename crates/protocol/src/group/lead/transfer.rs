@@ -1,7 +1,5 @@
 //! Showing the [leadership policy](crate::group::leadership) what the replica observes, and acting on its advice.
 
-use skein_data::Level;
-
 use super::Progress;
 use crate::context::Context;
 use crate::group::leadership::{Advice, Observation, Peer};
@@ -20,7 +18,6 @@ impl Group {
         // Among five, a transferee may not reach the others, and each election that fails takes several slow saves.
         let may_stay = is_slow
             && cx.settings.majority() > 2
-            && cx.settings.level >= Level::THIRD
             && !own.is_leaving
             && own.store_wait_us <= UNFIT.us(cx)
             && !cx.peer_clocks.is_outlier(cx.me.replica);

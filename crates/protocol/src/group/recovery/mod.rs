@@ -339,8 +339,7 @@ impl Group {
     /// recovery either, unless the operator has named it.
     fn lacks_records_of_fills(&self, cx: &Context) -> bool {
         let has_no_fence = !self.hard.complete && self.hard.filled[usize::from(cx.me.replica)] == 0;
-        cx.settings.level >= skein_data::Level::THIRD
-            && cx.settings.generation > 0
+        cx.settings.generation > 0
             && self.hard.origin.is_some()
             && has_no_fence
             && self.unsafe_recovery.is_none()

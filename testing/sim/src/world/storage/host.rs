@@ -85,10 +85,6 @@ impl Host for SimHost {
         self.status.lock().clone()
     }
 
-    fn level(&self) -> skein_data::Level {
-        skein_data::Level::NEWEST
-    }
-
     fn leads(&self) -> bool {
         self.leads.load(Relaxed)
     }

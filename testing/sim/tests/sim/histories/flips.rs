@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use skein_data::{Answer, Key, Level, MapChanges, Op, Output, SlotMap, Step, Transaction};
+use skein_data::{Answer, Key, MapChanges, Op, Output, SlotMap, Step, Transaction};
 use skein_protocol::{Message, MoveOrder, NodeId, Prepared, Role, Routing, Settings};
 
 use super::{A, write};
@@ -143,8 +143,10 @@ fn a_target_keeps_its_rows_although_all_news_of_the_flip_is_lost() {
 }
 
 #[test]
-fn below_level_3_a_target_hears_of_the_flip_before_its_refusal() {
-    let (mut cluster, moves) = leave_in_doubt(Settings { level: Level::GROUPS, ..settings(2) }, 1, is_gossip);
+fn a_target_hears_of_the_flip_before_its_refusal() {
+    let is_lost =
+        |it: &Message| is_gossip(it) || matches!(it, Message::Request(skein_protocol::Request::AskMoves(_)));
+    let (mut cluster, moves) = leave_in_doubt(settings(2), 1, is_lost);
     start_empty(&mut cluster, 0, &moves);
     assert_is_sold(cluster);
 }
