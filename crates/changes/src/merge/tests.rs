@@ -67,15 +67,6 @@ fn no_receipt_is_expected_in_a_frame_from_before_level_3() {
     assert_eq!([4, 5].map(old_up_to), [Err(NewOrigin), Ok(vec![0])]);
 }
 
-/// The write was made at level 3, which its change does not say. Shard 1 has gone back to level 2, and logs a block before it learns the level again.
-/// See `journal/bugs/feed-shows-halves-after-a-rollback.md`.
-#[test]
-#[should_panic(expected = "half of it came out")]
-fn a_transaction_does_not_come_out_if_a_shard_has_lost_it_together_with_level_3() {
-    let frames = [frame(1, 2, None, true), frame(2, 8, None, true), frame(3, 9, None, false)];
-    assert_ne!(read(write(&[0, 1]), frames), Ok(vec![0]), "half of it came out");
-}
-
 #[test]
 fn receipts_alone_are_no_commit() {
     let receipt = || Change::receipt(TIMESTAMP, &[0, 1]);

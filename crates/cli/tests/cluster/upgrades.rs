@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use skein_client::feed::Source;
 use skein_cluster::resp::Reply;
-use skein_cluster::{LocalCluster, Spec};
+use skein_cluster::{ClusterStatus, Fault, LocalCluster, Spec};
 use skein_upgrade::{
     Answered, BACKUPS, Dump, EXPORT, Expected, LAST_KEY, Transfer, archives, strings, unpack,
 };
 
-use crate::harness::{Cluster, eventually, preloading, skein, succeeds};
+use crate::harness::{Cluster, TIMEOUT, eventually, ok, preloading, skein, succeeds};
 use crate::limits::restart_all;
 
 const YEAR_S: i64 = 365 * 86_400;
@@ -113,6 +113,46 @@ fn a_feed_and_a_backup_go_on_from_where_the_release_left_them() {
         let said = succeeds(skein(dir, "backup").arg("--to").arg(dir.join(BACKUPS)));
         assert!(!said.contains("cannot be incremental"), "{said}");
         check_copy(&restore(dir, "restore"), &expected.keys);
+    }
+}
+
+/// The second shard goes back to its folders from before the upgrade, and serves before it has met any other shard.
+#[test]
+fn a_feed_shows_no_half_of_a_transaction_after_a_rollback_to_the_folders_of_the_release() {
+    for archive in archives("backed-up").unwrap() {
+        let Upgraded { cluster, expected, .. } = Upgraded::open(&archive, 0);
+        let [seat, wallet] = [0, 1].map(|shard| cluster.key(shard, "torn"));
+        assert_eq!(cluster.ask("s0a", &[format!("MSET {seat} 1 {wallet} 1")]), ok());
+        // This waits until the first shard has committed its part.
+        assert_eq!(cluster.ask("s0a", &[format!("SET {seat} 2")]), ok());
+        cluster.local.stop().unwrap();
+        let copies = tempfile::tempdir_in(cluster.local.dir()).unwrap();
+        unpack(&archive, copies.path()).unwrap();
+        for id in ["s1a", "s1b", "s1c"] {
+            fs::remove_dir_all(cluster.local.data_dir(id)).unwrap();
+            fs::rename(copies.path().join(id), cluster.local.data_dir(id)).unwrap();
+            cluster.fault(Fault::Restart, id);
+        }
+        cluster.wait_until(|status| status.shards[1].nodes.iter().all(|node| node.is_active()));
+        assert_eq!(cluster.ask("s1a", &[format!("SET {wallet} 3")]), ok());
+        cluster.local.start().unwrap();
+        cluster.wait_until(ClusterStatus::is_healthy);
+
+        let feed = async {
+            let source = Source::at([&cluster.node("s0a").http], None).await.unwrap();
+            let mut reader = source.read(expected.cursor.parse().unwrap());
+            loop {
+                let commits = match reader.next().await {
+                    Ok(batch) => batch.commits,
+                    Err(error) => break error.to_string(),
+                };
+                let mut edits = commits.into_iter().flat_map(|commit| commit.into_edits());
+                assert!(edits.all(|edit| edit.key[..] != *seat.as_bytes()), "half came out of {archive:?}");
+            }
+        };
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let error = runtime.block_on(async { tokio::time::timeout(TIMEOUT, feed).await }).unwrap();
+        assert!(error.contains("rolled back"), "{error}");
     }
 }
 

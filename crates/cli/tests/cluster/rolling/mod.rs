@@ -2,6 +2,7 @@
 
 mod groups;
 mod levels;
+mod old_levels;
 mod refusals;
 mod restarts;
 mod spares;
