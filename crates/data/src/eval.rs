@@ -52,7 +52,7 @@ impl Eval {
 
     /// Whether it may have as many steps as a shard can afford, and not just as many as a block.
     pub fn is_bound_by_cost(&self) -> bool {
-        !self.is_procedure && !self.is_merged && self.level >= Level::THIRD
+        !self.is_procedure && !self.is_merged
     }
 
     /// The [cost](crate::Cost) that takes about as long as this many steps of the interpreter.

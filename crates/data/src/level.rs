@@ -16,10 +16,6 @@ impl Level {
     pub const FIRST: Self = Self(1);
     /// The lowest that this release runs, which is that of 0.3.0. A folder below it is raised when its node starts.
     pub const OLDEST: Self = Self(3);
-    /// Only the last gates on retired levels name this.
-    pub const GROUPS: Self = Self(2);
-    /// The same.
-    pub const THIRD: Self = Self::OLDEST;
     /// Numbered databases, and all else that nodes of 0.3.0 would not understand, or would not repeat.
     pub const DATABASES: Self = Self(4);
     /// The highest that this release can read.

@@ -256,7 +256,7 @@ pub struct Publish {
 /// that was found exists, like any other read. What remains is that no further key matches. Each leader **checks** that against
 /// the writes which it has seen since the watch began, while the transaction holds its locks on all shards.
 ///
-/// Such steps come first in their part. They need level 3. This is a stored format: add variants only at the end.
+/// Such steps come first in their part. This is a stored format: add variants only at the end.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Listing {
     /// Has the leader watch this pattern. Outputs the counter of the transaction's timestamp.
@@ -302,7 +302,7 @@ impl Listing {
     }
 }
 
-/// What a blocked `XREAD` would have had, if it had read sooner. It needs level 3.
+/// What a blocked `XREAD` would have had, if it had read sooner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Missed {
     /// The id after which it reads.

@@ -175,8 +175,12 @@ fn a_note_of_another_node_is_ignored() {
 
 #[test]
 fn a_file_that_is_not_listed_is_kept_unless_a_crash_may_have_left_it() {
-    for who in STRANGERS.into_iter().chain([SIBLING]) {
+    let strangers = STRANGERS.into_iter().map(|who| (who, true));
+    for (who, is_of_old_release) in strangers.chain([(SIBLING, true), (SIBLING, false)]) {
         let (node, other) = (Node::new(OWN), Node::new(who));
+        if is_of_old_release {
+            fs::remove_file(node.path("tables.note")).unwrap();
+        }
         for (from, name) in [(&other, "00009000"), (&node, "00009001")] {
             copy(&from.path("log/00000000.segment"), &node.path(&format!("log/{name}.segment")));
         }
@@ -187,7 +191,7 @@ fn a_file_that_is_not_listed_is_kept_unless_a_crash_may_have_left_it() {
         node.dir.quarantine().release(&Default::default()).unwrap();
         let kept = ["00009000.segment", "00009000.table", "00009001.segment", "00009001.table"]
             .map(|name| node.path("quarantine/1.foreign").join(name).exists());
-        assert_eq!(kept, [true, who != SIBLING, false, false], "{who:?}");
+        assert_eq!(kept, [true, who != SIBLING || !is_of_old_release, false, false], "{who:?}");
     }
 }
 

@@ -12,8 +12,8 @@
 use std::collections::BTreeSet;
 
 use skein_data::{
-    Answer, AwaitedKey, Blob, CollectionOp, Condition, Key, Level, Op, Output, Rejection, Step, StepError,
-    StreamId, StreamOp, Transaction, ValueType, Want,
+    Answer, AwaitedKey, Blob, CollectionOp, Condition, Key, Op, Output, Rejection, Step, StepError, StreamId,
+    StreamOp, Transaction, ValueType, Want,
 };
 
 use super::{Request, group_look};
@@ -28,7 +28,6 @@ const KEY_BYTES: usize = 512;
 
 pub(super) struct Blocked {
     goal: Goal,
-    level: Level,
     /// The attempt to make after a wait.
     look: Transaction,
     /// The attempt to make if that has seen something, unless it is a pop.
@@ -89,9 +88,7 @@ impl Blocked {
         let look = match &goal {
             Goal::Pop { keys, .. } => transaction(keys.iter().map(|key| (key, Op::Type))),
             Goal::Move(source) => transaction([(source, Op::Type)].into_iter()),
-            Goal::ReadNew(group) => {
-                transaction(group_look::reads(&planned.steps, group, plan.level).into_iter())
-            }
+            Goal::ReadNew(group) => transaction(group_look::reads(&planned.steps, group)),
             Goal::Read { .. } => {
                 let reads = planned.steps.iter().map(|step| (&step.key.name, step.op.clone()));
                 let last_ids = planned.steps.iter().map(|step| (&step.key.name, StreamOp::LastId.into()));
@@ -107,7 +104,6 @@ impl Blocked {
                 Transaction::default()
             },
             goal,
-            level: plan.level,
             look,
             mistyped: BTreeSet::new(),
             passed: Vec::new(),
@@ -147,7 +143,6 @@ impl Blocked {
                 }
                 if let Goal::Read { after, limit } = &self.goal
                     && let (&[Some(after)], &[awaited]) = (&after[..], &self.passed[..])
-                    && self.level >= Level::THIRD
                 {
                     let op = Op::missed([after, awaited], *limit, now_us - self.began_us);
                     look.steps.push(Step { op, ..look.steps[1].clone() });
@@ -214,13 +209,7 @@ impl Blocked {
 
     /// Takes the end of an attempt, and returns the command's own answer once it has one.
     pub fn on_answer(&mut self, answer: &Result<Answer, Error>) -> Option<Result<Answer, Error>> {
-        let peeked = match (self.next, &self.goal) {
-            (Next::Look, Goal::ReadNew(group)) if self.level < Level::THIRD => {
-                group_look::as_peeked(answer, self.take.steps.len(), group).map(Ok)
-            }
-            _ => None,
-        };
-        let (answer, pause_us) = (peeked.as_ref().unwrap_or(answer), std::mem::take(&mut self.pause_us));
+        let pause_us = std::mem::take(&mut self.pause_us);
         self.next = match (answer, self.next, &self.goal) {
             (Err(refusal @ Error::Refused(_)), ..) if self.outlasts_refusals && self.knows_its_start() => {
                 (self.refusal, self.pause_us) =

@@ -8,7 +8,7 @@ use crate::turns::{ask, send};
 
 #[test]
 fn a_blocked_consumer_sends_no_write_until_it_has_seen_an_entry() {
-    for level in [Level::GROUPS, Level::THIRD] {
+    for level in [Level::OLDEST, Level::NEWEST] {
         let (memory, other) = (&mut Memory { level: Some(level), ..Memory::default() }, &mut Session::new(2));
         ask(
             memory,

@@ -27,7 +27,9 @@ fn a_new_node_leaves_a_running_cluster_and_its_own_folder_as_they_were() {
             cluster.fault(Fault::Wipe, "s0c");
         }
         cluster.local.fault(Fault::Restart, "s0c").ok();
-        eventually("it to give up", || cluster.log("s0c").matches("is running at level 2").count() == refusals);
+        eventually("it to give up", || {
+            cluster.log("s0c").matches("is running at level 2").count() == refusals
+        });
         assert_eq!(cluster.identity("s0c"), identity);
 
         cluster.local.clone().with_program(&old).fault(Fault::Restart, "s0c").unwrap();
@@ -43,7 +45,10 @@ fn after_a_stop_it_runs_at_level_3_and_can_go_back_to_the_previous_release() {
     cluster.local.stop().unwrap();
     cluster.local.start().unwrap();
     cluster.wait_until(ClusterStatus::is_healthy);
-    assert_eq!(cluster.of_each(|it| (it.levels.active, it.levels.newest)), [(Level::OLDEST, Level::NEWEST); 3]);
+    assert_eq!(
+        cluster.of_each(|it| (it.levels.active, it.levels.newest)),
+        [(Level::OLDEST, Level::NEWEST); 3]
+    );
     assert_eq!(cluster.ask("s0b", &["XGROUP CREATE jobs workers 0 MKSTREAM"]), ok());
 
     // Its config still names level 1.
