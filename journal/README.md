@@ -137,6 +137,7 @@ A few words come up everywhere:
 - [Parsing requests: a crate, or our own](resp-parser.md)
 - [Pipelined commands](pipelined-commands.md)
 - [Pipelined blocks, and long pipelines](pipelined-blocks.md)
+- [Pipelines: only the proposer withdraws](withdrawals.md)
 - [Ranges, bits and floats](strings-and-floats.md)
 - [Hashes](hashes.md)
 - [Lists, sets and sorted sets](collections.md)

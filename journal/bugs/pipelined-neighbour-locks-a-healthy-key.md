@@ -1,6 +1,6 @@
 # A pipelined write to a failed shard locks its neighbour's key on a healthy one
 
-Status: open for a long pipeline with scripts that has fallen behind. For the others it is fixed at level 3.
+Status: fixed. This page describes the fix of 0.3.0, which left out long pipelines of scripts. Since then [only the proposer withdraws](../withdrawals.md), which needs no logged votes and so no such exception.
 
 ## How it showed
 
@@ -31,7 +31,7 @@ A model testing it found four faults. Each has a test in `neighbours.rs`.
 - An heir that learned a withdrawn part's outcome before its own first block had committed never woke it again.
 - A shard that decided scripts last told no fate, so each contended round waited for a resend.
 - 5,000 pipelined scripts passed the 2 s that a write without a token may wait, since only 64 share a round. So once over 16 commands wait and the first has for 0.1 s, rounds of scripts and those just before a script are not withdrawn from.
-  **Their keys can still stay locked,** if a shard fails within a message delay of the vote. `a_long_pipeline_of_scripts_locks_no_healthy_key` is expected to fail.
+  Their keys could still stay locked, if a shard failed within a message delay of the vote. That is the test `a_long_pipeline_of_scripts_locks_no_healthy_key`.
 
 ## What cannot be freed
 

@@ -56,7 +56,7 @@ pub enum Entry {
     },
     /// What the next delivery, in the same block, publishes.
     Published(Vec<skein_data::Publication>),
-    /// The only vote that the shard can cast on this loose transaction; see `withdrawing`. It needs level 3.
+    /// The vote on a loose transaction. Only release 0.3.0 writes this.
     Vote(TxnId, Box<Verdict>),
     /// The next delivery or skip, in the same block, is of a part that was withdrawn with this fate. It needs level 3.
     Withdrawn(Destinations),

@@ -105,7 +105,7 @@ impl Packed {
         postcard::from_bytes(&self.0).expect("a checksummed block holds whole parts")
     }
 
-    /// A shared part, followed by the vote that its shard has logged.
+    /// A shared part, followed by the vote of its shard.
     pub fn with_vote(&self, verdict: &Verdict) -> Self {
         let mut bytes = self.0.to_vec();
         crate::encode(verdict, &mut bytes);
@@ -219,6 +219,15 @@ impl PreparedPart {
             None => Packed::new(&self.part),
             Some(note) => Packed::new(&(&self.part, note)),
         })
+    }
+
+    /// Its encoding without the units that make it [loose](Self::is_loose). No leader that finds this in its log can withdraw from it.
+    #[inline]
+    pub fn packed_whole(&self) -> Packed {
+        match self.is_loose() {
+            true => Packed::new(&(&self.part, Note::Shared(Sharing::default()))),
+            false => self.packed().clone(),
+        }
     }
 }
 

@@ -174,12 +174,6 @@ impl<V, D> Progress<V, D> {
         self.phase = Phase::Ending;
     }
 
-    /// Notes that the leader has logged a delivery which counts only once it has committed.
-    pub fn end_decided(&mut self) {
-        assert!(matches!(self.phase, Phase::Decided(..)), "a transaction is delivered without a decision");
-        self.phase = Phase::Ending;
-    }
-
     /// Its phase.
     pub fn phase(&self) -> &Phase<D> {
         &self.phase

@@ -42,7 +42,7 @@ impl<H: Host> Clients<H> {
             request.mark_witnessed();
         }
         let client = self.clients.get(id.0).filter(|client| client.serial == id.1);
-        request.mark_shared(|| client?.session.unit_starts(request_id, self.host.node()));
+        request.mark_shared(|| client?.session.unit_starts(request_id));
         let Some(client) = self.find(id).filter(|client| client.session.requests() == 1) else { return };
         // A script's work is partly measured by the clock, so even one line of Lua can make its connection busy for a turn.
         // That is no flood: the work is done, and the replica gets only the steps.

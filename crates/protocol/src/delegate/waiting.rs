@@ -80,7 +80,7 @@ impl Wait {
 }
 
 impl Job {
-    /// Whether its session should send its units singly, rather than wait at a hot key. A loose transaction holds that for a whole sync.
+    /// Whether its session should send its units singly, rather than wait at a hot key. A shared round holds that for a message delay, and a single command does not.
     fn is_better_sent_apart(&self) -> bool {
         let units = || self.parts.iter().filter_map(|(_, part)| part.sharing()).flat_map(Sharing::starts);
         self.parts[0].1.is_loose() && !self.is_script && units().nth(MAX_UNITS_SENT_APART).is_none()

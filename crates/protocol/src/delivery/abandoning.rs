@@ -3,8 +3,7 @@
 //! A leader may abandon a transaction that it did not inherit and has never voted on, because without this shard's vote
 //! it cannot have been decided. Once the abandon entry has committed, no later leader will vote on it either, so it is
 //! refused everywhere. The delegate then retries it. This is how keys are freed from a transaction whose other shard is
-//! down; [`flow`](super::flow) advises when. An inherited one has had no vote either if it lacks a [date](super::dating) that it needs, or a
-//! [logged vote](super::withdrawing).
+//! down; [`flow`](super::flow) advises when. An inherited one has had no vote either if it lacks a [date](super::dating) that it needs.
 //!
 //! A read-only transaction may be abandoned even after the vote, so that it never leaves a key in doubt. Its shards may
 //! then disagree on its outcome, which is harmless because it writes nothing. But its delegate cannot conclude from the
@@ -22,9 +21,6 @@ impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
         let is_revocable = self.part.is_cross_shard_read
             && (!self.progress.is_inherited() || self.part.takes_snapshot().is_some());
-        if self.part.is_loose() {
-            return self.progress.is_undecided() && self.logged_vote.is_none();
-        }
         self.progress.is_undecided() && self.offer.is_none() && (self.progress.is_unvoted() || is_revocable)
     }
 }

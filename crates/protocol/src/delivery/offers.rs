@@ -29,7 +29,7 @@ impl Scheduler {
             && part.others_replies_bytes() == 0
             && self.objection_to_vote(id, &run, env).is_none();
         let for_ms = run.true_until_ms.checked_sub(now_ms)?.try_into().unwrap_or(u16::MAX);
-        // A successor may abandon a loose part without a logged vote.
+        // With an offer and no vote, a loose part could be neither abandoned nor withdrawn.
         (shows_no_time && is_small && !part.is_loose()).then(|| {
             env.cx.mark(Mark::Offered);
             env.cx.trace(|| Event::Offered(id, now_ms));

@@ -38,15 +38,6 @@ pub(super) struct Open {
     pub dating: Option<Box<DatingRecord>>,
     /// This leader's last [offer](super::offers), and the timestamp that it was for.
     pub offer: Option<Box<(Timestamp, Offer)>>,
-    /// Only a loose transaction's vote is logged; see [`withdrawing`](super::withdrawing).
-    pub logged_vote: Option<Box<LoggedVote>>,
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct LoggedVote {
-    pub verdict: Verdict,
-    /// Its block, unless an earlier leader has logged it.
-    pub index: Option<Index>,
 }
 
 /// The run that a vote came from; see [`kept_run`](super::kept_run).
@@ -183,7 +174,6 @@ impl Open {
             kept_run: None,
             dating,
             offer: None,
-            logged_vote: None,
             votes_last: false,
         })
     }
@@ -204,10 +194,6 @@ impl Open {
             Phase::Refused => Some(Outcome::Refused),
             _ => None,
         }
-    }
-
-    pub fn logged_vote(&self) -> &LoggedVote {
-        self.logged_vote.as_ref().expect("its vote has been logged")
     }
 
     pub fn dating(&self) -> DatingRecord {

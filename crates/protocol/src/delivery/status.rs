@@ -149,7 +149,7 @@ impl Scheduler {
         let open = self.open.get(&id);
         let mut may_send = |bytes, cx: &Context| to == cx.me || self.throttle.may_resend(bytes, cx);
         let (outcome, ended) = match self.ending.get(&id) {
-            Some(Ending::Proven(outcome) | Ending::Loose(outcome)) => (Some(outcome.clone()), None),
+            Some(Ending::Proven(outcome)) => (Some(outcome.clone()), None),
             Some(Ending::OnCommit(_)) => (None, None),
             None => (open.and_then(Open::outcome), env.txn_table.ended.get(id)),
         };

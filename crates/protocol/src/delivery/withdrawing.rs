@@ -6,20 +6,21 @@
 //! healthy. The units that need only shards which have all said so of each other are dropped from the part, and their keys are released.
 //! They are refused, and the rest still takes effect at one instant.
 //!
-//! - The vote stays, because it may have counted. So all shards still reach the same decision.
-//! - A vote is logged, and is cast only once that has committed. So a new leader either knows it, or may abandon the transaction.
-//! - A delivery without a withdrawal keeps the whole part. It counts only once it has committed, so a new leader may withdraw too.
-//! - A fate is told only once it has committed. The delegate needs all fates, and a leader that has withdrawn needs those of its spans.
+//! - The vote stays, because it may have counted. The withdrawal's entry carries it, so all shards still reach the same decision.
+//! - Only the leader that has proposed a part withdraws, for no other can know that it has not been delivered in memory. So a proposal is
+//!   [logged](crate::PreparedPart::packed_whole) as if it were not loose, and a successor keeps whatever it inherits without a withdrawal.
+//! - A withdrawal is told once it has committed. A delivery without one keeps the whole part, and is told at once, because the proposal
+//!   has committed by then. So a shard has one fate.
+//! - The delegate needs all fates, and a leader that has withdrawn needs those of its spans.
 
 use std::sync::Arc;
 
-use skein_data::{Part, ShardId, Sharing, Timestamp, Verdict};
+use skein_data::{Part, ShardId, Sharing, Verdict};
 
-use super::open::LoggedVote;
 use super::{Entry, Env, Open, Scheduler};
 use crate::context::Context;
 use crate::routing::Directory;
-use crate::{Destinations, Evidence, Fate, NodeId, Outcome, TxnId};
+use crate::{Destinations, Evidence, Fate, Index, NodeId, Outcome, TxnId};
 
 impl Open {
     /// Its fate, if it has withdrawn.
@@ -28,7 +29,20 @@ impl Open {
     }
 
     pub(super) fn may_be_withdrawn(&self) -> bool {
-        self.logged_vote.is_some() && self.progress.is_undecided() && self.withdrawal().is_none()
+        self.part.is_loose()
+            && self.progress.vote().is_some()
+            && self.progress.is_undecided()
+            && self.withdrawal().is_none()
+    }
+
+    /// Whether others may wait for its fate. The log does not say whether an inherited part was loose.
+    pub(super) fn has_fate(&self) -> bool {
+        self.part.is_loose() || (self.progress.is_inherited() && self.part.sharing().is_some())
+    }
+
+    /// What its shard has voted, if this leader did so or it has withdrawn.
+    pub(super) fn known_verdict(&self) -> Option<Verdict> {
+        self.progress.vote().map(|vote| vote.verdict.clone()).or_else(|| self.proposed.part.vote())
     }
 
     /// Whether it has withdrawn, and does not know yet what that leaves.
@@ -39,14 +53,16 @@ impl Open {
 }
 
 impl Scheduler {
-    /// Logs the vote on a loose transaction, which is woken to cast it once that has committed.
-    pub(super) fn log_vote(&mut self, id: TxnId, timestamp: Timestamp, verdict: Verdict, env: &mut Env) {
-        let open = self.open.get_mut(&id).expect("only an open transaction is voted on");
-        let index = env.log(Entry::Vote(id, verdict.clone().into()));
-        env.group.hurry();
-        open.logged_vote = Some(Box::new(LoggedVote { verdict, index: Some(index) }));
-        open.timers.progress_us = env.cx.now_us;
-        self.conflicts.mark_voted(open.lock, timestamp.counter);
+    /// Takes over a part that is logged as loose. It takes no step before the log says for good what is left of it.
+    pub(super) fn inherit_loose(&mut self, id: TxnId, open: &mut Open, start: Index, env: &mut Env) {
+        let mut index = start;
+        // Release 0.3.0 has proposed it. A successor of that release would feel free to abandon it, or to withdraw.
+        if open.withdrawal().is_none() {
+            open.proposed.part = open.part.packed_whole();
+            open.part = Arc::new((&open.proposed.part).into());
+            index = env.log(Entry::Amend(id, open.proposed.part.clone()));
+        }
+        self.withdrawals.insert(id, index);
         self.dated.push_back((index, id));
     }
 
@@ -60,7 +76,7 @@ impl Scheduler {
 
     /// The leaders that may be waiting for a vote which this one cannot cast without its followers.
     pub fn leaders_awaiting_votes(&self, directory: &Directory, cx: &mut Context) -> Vec<NodeId> {
-        let loose = self.open.values().filter(|open| open.part.is_loose()).inspect(|_| cx.count_steps(1));
+        let loose = self.open.values().filter(|open| open.has_fate()).inspect(|_| cx.count_steps(1));
         loose.flat_map(Open::others).map(|shard| directory.leader(shard)).collect()
     }
 
@@ -84,14 +100,14 @@ impl Scheduler {
             return;
         }
         sharing.fates.insert(shard, healthy);
+        let verdict = open.known_verdict().expect("a withdrawal follows the vote");
         let mut rest = Part::clone(&open.part);
-        rest.steps
-            .retain(|step| open.logged_vote().verdict.allows(step) && sharing.drops(step) != Some(true));
+        rest.steps.retain(|step| verdict.allows(step) && sharing.drops(step) != Some(true));
         let mut rest = open.part.with_steps_of(rest);
         rest.set_sharing(Some(sharing));
-        let index = env.log(Entry::Amend(id, rest.packed().with_vote(&open.logged_vote().verdict)));
+        (open.proposed.part, open.kept_run) = (rest.packed().with_vote(&verdict), None);
+        let index = env.log(Entry::Amend(id, open.proposed.part.clone()));
         env.group.hurry();
-        (open.proposed.part, open.kept_run) = (rest.packed().clone(), None);
         open.part = Arc::new(rest);
         self.withdrawals.insert(id, index);
         self.dated.push_back((index, id));
@@ -145,9 +161,9 @@ impl Scheduler {
         }
     }
 
-    /// Tells the delegate the fate of a part whose delivery has just committed, if that is loose.
+    /// Tells the delegate the fate of a part whose delivery has just become certain.
     pub(super) fn announce_fate(&self, id: TxnId, env: &mut Env) {
-        if let Some(open) = self.open.get(&id).filter(|open| open.part.is_loose()) {
+        if let Some(open) = self.open.get(&id).filter(|open| open.has_fate()) {
             let fate = Fate { healthy: open.withdrawal().cloned().unwrap_or_default(), ..Fate::default() };
             env.publish(&env.audience(id, &[]), Evidence::Fate(id, fate.into()));
         }

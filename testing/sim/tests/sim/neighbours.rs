@@ -22,6 +22,11 @@ struct Stage {
 impl Stage {
     /// A client of `delegate` has sent an increment of each key, `ago_ms` ago. With tokens they form a batch.
     fn new(delegate: &str, has_tokens: bool, ago_ms: u64) -> TestResult<Self> {
+        let mut stage = Self::sending(delegate, "", 0)?;
+        stage.send_increments(has_tokens, ago_ms).map(|()| stage)
+    }
+
+    fn send_increments(&mut self, has_tokens: bool, ago_ms: u64) -> TestResult {
         let unit = |key: &str| match has_tokens {
             true => format!(
                 "MULTI\r\nONCE {{{}}}{key} SENT 1000\r\nINCR {key}\r\nEXEC\r\n",
@@ -29,7 +34,8 @@ impl Stage {
             ),
             false => format!("PING\r\nINCR {key}\r\n"),
         };
-        Self::sending(delegate, &KEYS.map(unit).concat(), ago_ms)
+        self.sessions.send(self.client, &KEYS.map(unit).concat());
+        self.run(ago_ms)
     }
 
     fn sending(delegate: &str, pipeline: &str, ago_ms: u64) -> TestResult<Self> {
@@ -92,20 +98,34 @@ fn moments_ms() -> impl Iterator<Item = u64> {
 
 #[test]
 fn a_failed_shard_locks_no_key_of_a_healthy_one() -> TestResult {
-    for (failing, delegate, has_tokens) in
-        [(&FAILING[..], "s1b", false), (&FAILING[..], "s2b", true), (&FAILING[1..], "s0a", false)]
-    {
-        let mut was_partial = false;
+    // A leader without followers can still vote, unless it must log a date for a key with a TTL. Only then is anything withdrawn.
+    let (all, followers) = (&FAILING[..], &FAILING[1..]);
+    for (failing, delegate, has_tokens, has_ttl) in [
+        (all, "s1b", false, false),
+        (all, "s2b", true, false),
+        (followers, "s0a", false, false),
+        (followers, "s0a", false, true),
+    ] {
+        let (mut was_partial, mut has_withdrawn) = (false, false);
         for ago_ms in moments_ms() {
-            let mut stage = Stage::new(delegate, has_tokens, ago_ms)?;
+            let mut stage = Stage::sending(delegate, "", 0)?;
+            if has_ttl {
+                stage.ask(delegate, "SET a 0 EX 900")?;
+            }
+            stage.send_increments(has_tokens, ago_ms)?;
             stage.pause(failing, 2_000)?;
             stage.run(700)?;
             let meanwhile = [stage.count("b")?, stage.count("c")?];
             let counts = stage.settle()?;
             ensure(meanwhile[0] <= counts[0] && meanwhile[1] <= counts[2], (ago_ms, meanwhile, &counts))?;
             was_partial |= counts[..2] == [":0", ":1"];
+            stage.cluster.run(0)?;
+            has_withdrawn |= stage.cluster.lines.iter().any(|line| line.text.contains("healthy: [0"));
         }
-        ensure(was_partial, (failing, delegate))?;
+        ensure(
+            (was_partial, has_withdrawn) == (failing == all, failing == all || has_ttl),
+            (delegate, has_ttl),
+        )?;
     }
     Ok(())
 }
@@ -216,14 +236,59 @@ fn nor_does_it_beside_a_script_or_a_write_of_several_shards() -> TestResult {
 }
 
 #[test]
-fn nor_does_it_if_the_healthy_shard_changes_its_leader() -> TestResult {
-    for later_ms in [0, 200, 700] {
-        neighbours_go_free(|stage| {
+fn nor_does_it_if_the_healthy_shard_changes_its_leader_after_a_withdrawal() -> TestResult {
+    neighbours_go_free(|stage| {
+        stage.run(700)?;
+        node("s0a").map(|leader| stage.cluster.world.crash(leader, 0))
+    })
+}
+
+/// The keys of the shard that fails over are in doubt then. The other healthy shard frees what needs it alone.
+#[test]
+fn a_successor_keeps_what_it_inherits_without_a_withdrawal() -> TestResult {
+    for (unit, later_ms) in UNITS.into_iter().flat_map(|unit| [(unit, 0), (unit, 200)]) {
+        let mut was_kept = false;
+        for ago_ms in moments_ms() {
+            let mut stage = Stage::mixed("s1b", unit, ago_ms)?;
+            stage.pause(&FAILING, 3_000)?;
             stage.run(later_ms)?;
-            node("s0a").map(|leader| stage.cluster.world.crash(leader, 0))
-        })?;
+            stage.cluster.world.crash(node("s0a")?, 0);
+            stage.run(1_000)?;
+            stage.count_all(&MIXED[2..3])?;
+            stage.count("{b}other")?;
+            was_kept |= stage.settle_mixed()? == [true, true, false, true, true];
+        }
+        ensure(was_kept, (unit(&["k"]), later_ms))?;
     }
     Ok(())
+}
+
+/// The successor proposes the part anew, cannot hear the other shards' votes, and withdraws. The old leader does hear them.
+#[test]
+fn a_deposed_leader_does_not_say_that_it_keeps_a_proposal_that_is_lost() -> TestResult {
+    let (followers, mut was_withdrawn) = (["s0b", "s0c"], false);
+    let others = [FAILING, ["s1a", "s1b", "s1c"]].concat();
+    for deaf_after_ms in (140..400).step_by(LINK_MS as usize) {
+        let mut stage = Stage::sending("s1b", "", 0)?;
+        stage.cut(&["s0a"], &followers, 2_000)?;
+        stage.cut(&followers, &["s0a"], 2_000)?;
+        stage.cut(&["s0a"], &others, 400)?;
+        stage.send_increments(false, deaf_after_ms)?;
+        stage.cut(&others, &followers, 2_000)?;
+        was_withdrawn |= stage.settle()?[..2] == [":0", ":1"];
+    }
+    ensure(was_withdrawn, "the successor never withdrew")
+}
+
+#[test]
+fn a_round_takes_five_message_delays() -> TestResult {
+    let mut stage = Stage::sending("s1b", "", 0)?;
+    let began_us = stage.cluster.world.now_us();
+    stage.sessions.send(stage.client, "INCR b\r\nINCR a\r\nMSET {b}2 1 c 1\r\n");
+    stage.run(100)?;
+    let took_us = stage.sessions.replies(stage.client).get(2).map(|reply| reply.at_us - began_us);
+    // The client's link takes one more.
+    ensure(took_us.is_some_and(|us| us < 7_000 * LINK_MS), took_us)
 }
 
 /// One healthy shard withdraws, while the other learns the outcome and keeps its part.
@@ -391,14 +456,15 @@ fn a_long_pipeline_of_scripts_is_not_refused() -> TestResult {
     ensure(served == 4_000, served)
 }
 
-/// An open bug: `journal/bugs/pipelined-neighbour-locks-a-healthy-key.md`.
 #[test]
-#[should_panic(expected = "a healthy key is locked")]
-fn a_long_pipeline_of_scripts_locks_no_healthy_key() {
+fn a_long_pipeline_of_scripts_locks_no_healthy_key() -> TestResult {
     for ago_ms in moments_ms() {
-        let mut stage = Stage::sending("s1b", &many_scripts(2_000), 200 + ago_ms).unwrap();
-        stage.pause(&FAILING, 2_000).and_then(|()| stage.run(1_000)).and_then(|()| stage.count("b")).unwrap();
+        let mut stage = Stage::sending("s1b", &many_scripts(2_000), 200 + ago_ms)?;
+        stage.pause(&FAILING, 2_000)?;
+        stage.run(1_000)?;
+        stage.count("b")?;
     }
+    Ok(())
 }
 
 fn pops_with_a_pause(ago_ms: u64) -> TestResult<Stage> {

@@ -73,10 +73,9 @@ pub(in crate::delivery) trait PartCosts: Deref<Target = PreparedPart> {
         self.packed().len() as u64 + self.reply_bytes(run) + self.others_replies_bytes() + run.written_bytes()
     }
 
-    /// What the verdict of this run takes. It is logged, and is in each checkpoint until its delegate releases it. A loose
-    /// part also logs it as its vote.
+    /// What the verdict of this run takes. It is logged, and is in each checkpoint until its delegate releases it.
     fn reply_bytes(&self, run: &Applied) -> u64 {
-        (2 + u64::from(self.is_loose())) * self.logged_bytes(&run.verdict)
+        2 * self.logged_bytes(&run.verdict)
     }
 
     /// The same for the announced verdicts of the other shards. A token saves them once more.
