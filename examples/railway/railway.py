@@ -21,11 +21,13 @@ PRELUDE = """
     local train = ARGV[1]
     local function wallet(rider) return 'wallet:{' .. rider .. '}' end
     local function bookings(rider) return 'bookings:{' .. rider .. '}' end
+    -- An error that is raised aborts the transaction, so OUTCOME says ABORTED. One that is returned would commit.
+    local function decline(reason) error(redis.error_reply('DECLINED ' .. reason)) end
     local function sell(seat, rider, fare)
         local now = redis.call('TIME')
         local ticket = string.format('%s%06d %s %s %s %s', now[1], now[2], train, seat, fare, rider)
         redis.call('REQUIRE', wallet(rider), 'GE', fare)
-        redis.call('ADD', wallet(rider), 0 - fare)
+        redis.call('ADD', wallet(rider), -fare)
         redis.call('HSET', seats, seat, ticket)
         redis.call('ZADD', bookings(rider), 0, ticket)
         return ticket
@@ -33,15 +35,15 @@ PRELUDE = """
 """
 BOOK = """
     local seat, rider = ARGV[2], ARGV[3]
-    if redis.call('LLEN', waiting) > 0 then return redis.error_reply('DECLINED others are waiting') end
-    if redis.call('SREM', free, seat) == 0 then return redis.error_reply('DECLINED the seat is not free') end
+    if redis.call('LLEN', waiting) > 0 then decline('others are waiting') end
+    if redis.call('SREM', free, seat) == 0 then decline('the seat is not free') end
     return sell(seat, rider, redis.call('GET', fare_key))
 """
 CANCEL = """
     local seat, rider = ARGV[2], ARGV[3]
     local ticket = redis.call('HGET', seats, seat) or ''
     local fare, holder = ticket:match('(%d+) (%S+)$')
-    if holder ~= rider then return redis.error_reply('DECLINED the seat is not yours') end
+    if holder ~= rider then decline('the seat is not yours') end
     redis.call('HDEL', seats, seat)
     redis.call('SADD', free, seat)
     redis.call('ZREM', bookings(rider), ticket)
@@ -49,7 +51,7 @@ CANCEL = """
     return ticket
 """
 JOIN = """
-    if redis.call('SADD', waiters, ARGV[2]) == 0 then return redis.error_reply('DECLINED already waiting') end
+    if redis.call('SADD', waiters, ARGV[2]) == 0 then decline('already waiting') end
     return redis.call('RPUSH', waiting, ARGV[2])
 """
 # Returns whether it has taken a rider off the list. One who cannot pay loses the place.

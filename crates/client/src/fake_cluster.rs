@@ -206,7 +206,7 @@ impl Node {
                     session.slow_script_ran(ticket, *script);
                     continue;
                 }
-                Request::Wait { .. } | Request::Listen(_) | Request::Survey(_) => {
+                Request::Wait { .. } | Request::Listen(_) | Request::Count(_) | Request::Survey(_) => {
                     unreachable!("the client sends no such command")
                 }
                 Request::FindLeaders => {

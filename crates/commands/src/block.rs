@@ -53,6 +53,10 @@ impl Block {
         self.queued.len() + self.deferred.len()
     }
 
+    pub fn has_token(&self) -> bool {
+        self.plan.transaction.token.is_some()
+    }
+
     pub fn size_bytes(&self) -> usize {
         self.plan.size_bytes() + size_of_val(&self.queued[..]) + self.deferred_bytes
     }

@@ -342,6 +342,7 @@ impl Interpreter {
     }
 
     fn run(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Option<Work>, Error> {
+        let command = self.with_reach(command, node);
         if command.since > node.level() && !node.knows_level() {
             self.block.as_mut().ok_or_else(Error::level_is_unknown)?.queue(command.name, args, |plan| {
                 plan.is_incomplete = true;
@@ -401,8 +402,24 @@ impl Interpreter {
         }))
     }
 
+    /// `PUBSUB` covers all nodes, unless the client adds up the replies of their cluster ports. A token saves only the former.
+    #[inline]
+    fn with_reach<'c>(&mut self, command: &'c Command, node: &dyn NodeInfo) -> &'c Command {
+        if !matches!(command.action, Action::Local(_)) || command.name != "pubsub" {
+            return command;
+        }
+        let is_added_up =
+            self.client.visible_shard.is_some() && !self.block.as_ref().is_some_and(Block::has_token);
+        if is_added_up || node.level() < skein_data::Level::DATABASES {
+            return command;
+        }
+        self.client.channel_list = None;
+        &table::PUBSUB_OF_ALL
+    }
+
     /// Plans a command that [is queued](is_queued), as the next of the open block.
     fn queue(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) {
+        let command = self.with_reach(command, node);
         let block = self.block.as_mut().expect("a block is open");
         match command.action {
             Action::Script(call) => {

@@ -3,6 +3,8 @@
 //! An answer holds outputs by position and knows nothing of commands or of RESP. So another node can return a token's
 //! saved answer, even in the other version of RESP: the resent commands supply the shapes again.
 
+use std::collections::BTreeSet;
+
 use skein_data::script::{Cause, ScriptFailure};
 use skein_data::{Answer, Blob, Key, Output, Rejection, Score, StepError, ValueType};
 
@@ -60,6 +62,10 @@ pub(crate) enum Shape {
     Time(u64),
     /// The first output is a script's reply, in RESP3.
     Script,
+    /// Each of these channels, followed by its output.
+    Counts(Box<[Blob]>),
+    /// The names in all outputs, each once.
+    Union,
     Stream(StreamShape),
     Group(Box<GroupShape>),
 }
@@ -205,6 +211,7 @@ impl ReplyFormat {
             Self::Block(queued) => size_of_val(&queued[..]),
             Self::Command(Shape::Scan(_, filter)) => filter.size_bytes(),
             Self::Command(Shape::Keys(scan)) => scan.size_bytes(),
+            Self::Command(Shape::Counts(names)) => size_of_val(&names[..]),
             Self::Command(Shape::Watch(keys)) => size_of_val(&keys[..]),
             Self::Command(Shape::Stream(StreamShape::Read(keys))) => size_of_val(&keys[..]),
             Self::Command(Shape::Group(shape)) => size_of::<GroupShape>() + size_of_val(&shape.keys[..]),
@@ -261,6 +268,8 @@ impl Shape {
             Self::NullableArray | Self::KeyAndPairs => out.null_array(),
             Self::Stream(shape) => shape.write(outputs, out),
             Self::Group(shape) => shape.write(outputs, out),
+            Self::Counts(names) => write_counts(names, outputs, out),
+            Self::Union => write_union(outputs, out),
             Self::AllOrNone => out.integer(1),
             Self::Outcome => out.status("COMMITTED"),
             Self::Written(reply) => out.raw(reply),
@@ -268,6 +277,22 @@ impl Shape {
             Self::Script => out.translated(if let Output::String(reply) = first { reply } else { &[] }),
         };
     }
+}
+
+fn write_counts<'a, 'w>(names: &[Blob], outputs: Outputs, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
+    let counts = outputs.iter().map(|(_, count)| count).chain(std::iter::repeat(&Output::Nil));
+    names
+        .iter()
+        .zip(counts)
+        .fold(out.array(2 * names.len()), |out, (name, count)| out.bulk(name).output(count))
+}
+
+fn write_union<'a, 'w>(outputs: Outputs, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
+    let items = outputs.iter().flat_map(|(_, names)| names.items());
+    let names = BTreeSet::from_iter(
+        items.filter_map(|it| if let Output::String(name) = it { Some(name) } else { None }),
+    );
+    names.iter().fold(out.array(names.len()), |out, name| out.bulk(name))
 }
 
 fn write_time<'a, 'w>(unix_us: u64, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {

@@ -3,10 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Blob, Glob, Map, SLOTS, slot_of};
+use skein_data::{Blob, Glob, Map, SLOTS, Topic, slot_of};
 
 /// The work of trying a pattern, besides reading the channel's name.
 pub(crate) const MATCH_BYTES: usize = 32;
@@ -28,7 +29,10 @@ impl Kind {
 
 /// All subscriptions on one node. Clones share them.
 #[derive(Clone, Default)]
-pub struct Subscribers(Arc<RwLock<Tables>>);
+pub struct Subscribers {
+    tables: Arc<RwLock<Tables>>,
+    has_news: Arc<AtomicBool>,
+}
 
 #[derive(Default)]
 struct Tables {
@@ -37,10 +41,12 @@ struct Tables {
     /// The same patterns as in `by_name`, compiled.
     globs: BTreeMap<Blob, Box<Glob>>,
     by_client: Map<u64, BTreeSet<(Kind, Blob)>>,
+    changed: BTreeSet<(Kind, Blob)>,
 }
 
 impl Tables {
     fn forget(&mut self, client: u64, kind: Kind, name: &Blob) {
+        self.changed.insert((kind, name.clone()));
         let names = &mut self.by_name[kind as usize];
         if names.get_mut(name).is_some_and(|clients| clients.remove(&client) && clients.is_empty()) {
             names.remove(name);
@@ -53,11 +59,34 @@ impl Tables {
 
 impl Subscribers {
     fn read(&self) -> RwLockReadGuard<'_, Tables> {
-        self.0.read().unwrap_or_else(PoisonError::into_inner)
+        self.tables.read().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn write(&self) -> RwLockWriteGuard<'_, Tables> {
-        self.0.write().unwrap_or_else(PoisonError::into_inner)
+        self.tables.write().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn change(&self) -> RwLockWriteGuard<'_, Tables> {
+        let tables = self.write();
+        self.has_news.store(true, Relaxed);
+        tables
+    }
+
+    /// Whether there has been a change since the last call. The caller must then see to [`take_changes`](Self::take_changes).
+    pub fn take_news(&self) -> bool {
+        self.has_news.load(Relaxed) && self.has_news.swap(false, Relaxed)
+    }
+
+    /// The topics whose subscribers have changed since the last call, and how many they have now.
+    pub fn take_changes(&self) -> Vec<(Topic, u32)> {
+        let mut tables = self.write();
+        Vec::from_iter(std::mem::take(&mut tables.changed).into_iter().map(|(kind, name)| {
+            let count = tables.by_name[kind as usize].get(&name).map_or(0, BTreeSet::len) as u32;
+            match kind {
+                Kind::Pattern => (Topic::pattern(name), count),
+                _ => (Topic::channel(name, kind == Kind::Sharded), count),
+            }
+        }))
     }
 
     /// Whether no client has a subscription, or waits for one.
@@ -269,18 +298,19 @@ pub(crate) struct Subscriber {
 
 impl Subscriber {
     pub fn add(&self, kind: Kind, names: &[Blob]) {
-        let mut tables = self.all.write();
+        let mut tables = self.all.change();
         for name in names {
             if kind == Kind::Pattern {
                 tables.globs.entry(name.clone()).or_insert_with(|| Box::new(Glob::new(name)));
             }
             tables.by_name[kind as usize].entry(name.clone()).or_default().insert(self.client);
+            tables.changed.insert((kind, name.clone()));
             tables.by_client.entry(self.client).or_default().insert((kind, name.clone()));
         }
     }
 
     pub fn remove(&self, kind: Kind, names: &[Blob]) {
-        let mut tables = self.all.write();
+        let mut tables = self.all.change();
         for name in names {
             tables.forget(self.client, kind, name);
             tables.by_client.entry(self.client).or_default().remove(&(kind, name.clone()));
@@ -290,7 +320,7 @@ impl Subscriber {
 
 impl Drop for Subscriber {
     fn drop(&mut self) {
-        let mut tables = self.all.write();
+        let mut tables = self.all.change();
         for (kind, name) in tables.by_client.remove(&self.client).unwrap_or_default() {
             tables.forget(self.client, kind, &name);
         }

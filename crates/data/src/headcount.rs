@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Op, Output, SLOTS, Step, slot_of};
+use crate::{Blob, Output, SLOTS, slot_of};
 
 /// What a client can subscribe to. The channels of a range of slots sort together, and the patterns come last.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,42 +80,5 @@ impl Question {
     /// The answer if nobody has subscribed to anything.
     pub fn nobody(&self) -> Output {
         if matches!(self, Self::Channels { .. }) { Output::Array(Vec::new()) } else { Output::Integer(0) }
-    }
-}
-
-impl From<Question> for Op {
-    fn from(question: Question) -> Self {
-        Self::Headcount(Box::new(Headcount { answer: Some(question.nobody()), question }))
-    }
-}
-
-impl Step {
-    /// What the first of these steps asks its leader. A script's `PUBLISH` asks nothing, because the script has had its reply.
-    #[inline]
-    pub fn question(steps: &[Self]) -> Option<Question> {
-        match (&steps.first()?.op, steps.get(1).map(|next| &next.op)) {
-            (_, Some(Op::Expect(_))) => None,
-            (Op::Publish(publish), _) => Some(Question::Receivers { is_sharded: publish.is_sharded }),
-            (Op::Headcount(headcount), _) => Some(headcount.question.clone()),
-            _ => None,
-        }
-    }
-}
-
-impl Op {
-    /// The same operation with the answer to its [question](Step::question), unless it has that already.
-    ///
-    /// A node at level 3 counts its own subscribers for a `PUBLISH`, and reports none. So that count is never lowered.
-    pub fn answered(&self, answer: Option<Output>) -> Option<Self> {
-        match (self, answer) {
-            (Self::Publish(old), Some(Output::Integer(count))) if count > old.receivers.into() => {
-                let receivers = count.try_into().unwrap_or(u32::MAX);
-                Some(Self::Publish(Box::new(crate::Publish { receivers, ..(**old).clone() })))
-            }
-            (Self::Headcount(old), answer) if answer != old.answer => {
-                Some(Self::Headcount(Box::new(Headcount { question: old.question.clone(), answer })))
-            }
-            _ => None,
-        }
     }
 }

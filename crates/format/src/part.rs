@@ -187,6 +187,12 @@ impl PreparedPart {
         self.sharing().is_some_and(Sharing::is_loose)
     }
 
+    /// The operation of a step, for a leader to write its [answer](skein_data::Op::answered) into.
+    pub fn op_mut(&mut self, at: usize) -> &mut skein_data::Op {
+        self.packed = OnceLock::new();
+        &mut self.part.steps[at].op
+    }
+
     /// The same request with the steps from a later run of its scripts.
     pub fn with_steps_of(&self, part: Part) -> Self {
         Self {

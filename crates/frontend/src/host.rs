@@ -56,6 +56,10 @@ pub trait Host {
     /// Has the replica [listen](skein_protocol::Replica::listen) for this connection. [`Clients::on_heard`](crate::Clients::on_heard) must follow.
     fn listen(&mut self, serial: u64, slots: Vec<std::ops::RangeInclusive<u16>>);
 
+    /// Gives the replica the [changes](skein_commands::Subscribers::take_changes) to [count](skein_protocol::Replica::count_subscribers),
+    /// and the connection that waits for that, if any.
+    fn count_subscribers(&mut self, waiting: Option<(u64, Vec<std::ops::RangeInclusive<u16>>)>);
+
     /// Ends a socket's output and its events. Its input is left unread.
     fn shut_down(&mut self, socket: &mut Self::Socket) -> io::Result<()>;
 }

@@ -57,6 +57,10 @@ pub(crate) struct Context {
     pub bulk_until_us: u64,
     /// For each node, when part of a large message last came from it, and the read that this answers, if any.
     pub arrivals: Map<NodeId, (u64, Option<TxnId>)>,
+    /// Those of all nodes, on its shard's channels.
+    pub subscribers: crate::subscribers::Totals,
+    /// The slots that it is giving away had better not be sealed yet, because some node has yet to report their subscribers to the target.
+    pub target_lacks_counts: bool,
     pub effects: EffectQueue,
     /// Messages to itself, such as a part for a destination that the delegate happens to lead.
     pub loopback: VecDeque<Message>,
@@ -93,6 +97,8 @@ impl Context {
             header,
             bulk_until_us: 0,
             arrivals: Map::default(),
+            subscribers: Default::default(),
+            target_lacks_counts: false,
             effects,
             loopback,
             outbox: Outbox::default(),

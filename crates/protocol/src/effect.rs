@@ -188,4 +188,11 @@ pub enum Heard {
     Joined(u64),
     /// That cannot be promised to this client, because this shard does not answer.
     Refused(u64, ShardId),
+    /// The leaders have the [counts](crate::Replica::count_subscribers) that this client has waited for, or have fallen silent.
+    Counted {
+        /// The client.
+        client: u64,
+        /// Otherwise a leader has had to leave out some of this node's subscriptions.
+        has_room: bool,
+    },
 }

@@ -45,6 +45,7 @@ mod routing;
 mod running;
 mod settings;
 mod status;
+mod subscribers;
 mod time;
 mod transfer_reason;
 mod waiters;

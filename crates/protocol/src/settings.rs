@@ -229,6 +229,8 @@ pub struct Limits {
     pub block_bytes: u64,
     /// How far the log may run ahead of the disk, the majority or the store before new work is refused.
     pub backlog_bytes: u64,
+    /// The memory for the counts of subscribers, beyond which new subscriptions are refused.
+    pub subscription_bytes: u64,
     /// The cost beyond which a part is too expensive. All replicas must have the same, and only the simulator changes it.
     pub max_cost_bytes: u64,
     /// The [cost](skein_data::Cost) up to which a request is never throttled.
@@ -270,6 +272,7 @@ impl Default for Limits {
             forget_batch: 2_048,
             block_bytes: 1 << 20,
             backlog_bytes: 64 << 20,
+            subscription_bytes: 256 << 20,
             max_cost_bytes: MAX_COST_BYTES,
             cheap_bytes: CHEAP_COST_BYTES,
             expired_at_once: 256,

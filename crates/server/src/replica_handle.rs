@@ -91,4 +91,6 @@ pub(crate) enum Mail {
     DepositSeal(oneshot::Sender<std::task::Poll<Option<skein_protocol::NodeId>>>),
     /// This client subscribes to channels of these slots.
     Listen(u64, Vec<std::ops::RangeInclusive<u16>>),
+    /// Subscriptions have changed. This client waits until the leaders of these slots know.
+    CountSubscribers(Option<(u64, Vec<std::ops::RangeInclusive<u16>>)>),
 }

@@ -1,10 +1,10 @@
 //! Pub/sub, on real processes.
 
-use skein_cluster::resp::Reply;
+use skein_cluster::resp::{Connection, Reply};
 use skein_cluster::{Fault, Spec};
 use skein_data::Level;
 
-use crate::harness::{Cluster, eventually, skein, succeeds, text};
+use crate::harness::{Cluster, TIMEOUT, eventually, skein, succeeds, text};
 
 #[test]
 fn a_subscriber_misses_nothing_beside_a_slow_one_while_its_channel_moves_and_its_leader_dies() {
@@ -23,7 +23,11 @@ fn a_subscriber_misses_nothing_beside_a_slow_one_while_its_channel_moves_and_its
             _ => {}
         }
         let message = format!("{number:060000}");
-        assert!(matches!(cluster.ask("s1c", &[format!("PUBLISH b {message}")]), Reply::Integer(0)));
+        let count = cluster.ask("s1c", &[format!("PUBLISH b {message}")]);
+        assert!(
+            count == Reply::Integer(2) || (number > 500 && count == Reply::Integer(1)),
+            "{number}: {count:?}"
+        );
         assert!(
             quick.receive().unwrap() == Reply::Array(vec![text("message"), text("b"), text(message)]),
             "{number}"
@@ -62,24 +66,54 @@ fn a_node_that_is_cut_off_from_a_channels_shard_disconnects_those_subscribers() 
     assert_eq!(served.receive().unwrap(), Reply::Array(vec![text("message"), text("a"), text("later")]));
 }
 
-/// See `journal/bugs/publish-counts-only-one-nodes-subscribers.md`.
 #[test]
-#[should_panic(expected = "a subscriber was not counted")]
-fn publish_counts_the_subscribers_of_other_nodes() {
+fn every_node_counts_all_subscribers_while_a_shard_is_added_and_removed() {
+    let mut cluster = Cluster::start(1);
+    let _subscribers = [("s0b", "SUBSCRIBE a b c"), ("s0c", "PSUBSCRIBE ?")].map(|(id, command)| {
+        let mut subscriber = cluster.connect(id);
+        subscriber.call(command).unwrap();
+        subscriber
+    });
+    for change in ["status", "add-shard", "rebalance", "remove-shard 1"] {
+        succeeds(&mut skein(cluster.local.dir(), change));
+        cluster.reopen();
+        for id in cluster.ids() {
+            for channel in ["a", "b", "c"] {
+                assert_eq!(cluster.ask(id, &[format!("PUBLISH {channel} m")]), Reply::Integer(2), "{change}");
+            }
+            assert_eq!(cluster.ask(id, &["PUBSUB CHANNELS"]), Reply::Array(["a", "b", "c"].map(text).into()));
+        }
+    }
+}
+
+/// A cluster-mode client adds up the nodes' replies to `PUBSUB`, but sends a `PUBLISH` to only one.
+#[test]
+fn pubsub_on_a_cluster_port_covers_only_that_node() {
     let cluster = Cluster::start(1);
     let mut subscriber = cluster.connect("s0b");
     subscriber.call("SUBSCRIBE b").unwrap();
-    assert_eq!(cluster.ask("s0a", &["PUBLISH b hello"]), Reply::Integer(1), "a subscriber was not counted");
+    for (id, own) in [("s0a", 0), ("s0b", 1)] {
+        let mut client = Connection::open(&cluster.node(id).cluster_client().unwrap(), TIMEOUT).unwrap();
+        assert_eq!(
+            client.call("PUBSUB NUMSUB b").unwrap(),
+            Reply::Array(vec![text("b"), Reply::Integer(own)])
+        );
+        eventually("a PUBLISH", || client.call("PUBLISH b m").unwrap() == Reply::Integer(1));
+    }
 }
 
 #[test]
-fn each_node_counts_its_own_subscribers_and_all_get_the_message() {
-    let cluster = Cluster::start(1);
+fn each_node_counts_its_own_subscribers_until_the_upgrade_is_finalized() {
+    let cluster = Cluster::start_like(Spec { level: Some(Level::OLDEST), ..Spec::default() }, 1);
     let mut subscriber = cluster.connect("s0b");
     subscriber.call("SUBSCRIBE b").unwrap();
     for (id, count) in [("s0a", 0), ("s0b", 1), ("s0c", 0)] {
         assert_eq!(cluster.ask(id, &[format!("PUBLISH b {id}")]), Reply::Integer(count));
         assert_eq!(subscriber.receive().unwrap(), Reply::Array(["message", "b", id].map(text).into()));
+    }
+    succeeds(&mut skein(cluster.local.dir(), "upgrade --finalize"));
+    for id in cluster.ids() {
+        eventually("it to be counted", || cluster.ask(id, &["PUBLISH b m"]) == Reply::Integer(1));
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use skein_data::{Blob, Glob, Op, Publication, Publish};
+use skein_data::{Blob, Glob, Key, Op, Publication, Publish, Question};
 
 use super::scan::pattern;
 use super::{Client, Context, Subcommands};
@@ -63,6 +63,10 @@ pub(crate) enum Effect {
     RemoveLast,
     /// The same for `RESET`, which also ends watches.
     Reset,
+    /// It has been made, and its reply waits until the channels' leaders know. So do the messages that come meanwhile.
+    Confirm {
+        has_added: bool,
+    },
 }
 
 impl Change {
@@ -140,7 +144,7 @@ pub fn unsubscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -
     }
 }
 
-/// It replies `receivers`. For a client's own command that is 0 here, and the session counts them when the transaction starts.
+/// It replies `receivers`. For a client's own command that is 0 here, and the channel's leader counts them.
 pub fn publish(plan: &mut Plan, kind: Kind, args: Args, receivers: u32) -> Result<Shape, Error> {
     let publish = Publish { message: value(args[1]), is_sharded: kind == Kind::Sharded, receivers };
     plan.push(args[0], Op::Publish(Box::new(publish))).map(|()| Shape::First)
@@ -154,6 +158,28 @@ pub fn write_message(publication: &Publication, pattern: Option<&Blob>, out: &mu
     out.bulk(&publication.channel).bulk(&publication.message);
 }
 
+/// `PUBSUB` for the subscribers of all nodes.
+pub fn plan_pubsub(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
+    let word = args[0].to_ascii_lowercase();
+    let is_sharded = word.starts_with(b"shard");
+    match (&word[..], &args[1..]) {
+        (b"numsub" | b"shardnumsub", names) => {
+            names.iter().try_for_each(|word| {
+                plan.push_key(Key::data(name(word)?), Question::Subscribers { is_sharded }.into())
+            })?;
+            Ok(Shape::Counts(names.iter().map(|name| value(name)).collect()))
+        }
+        (b"numpat", []) => plan.push_key(Key::data(""), Question::Patterns.into()).map(|()| Shape::First),
+        (b"channels" | b"shardchannels", filter @ ([] | [_])) => {
+            let pattern = pattern(filter.first().copied().unwrap_or(b"*"))?;
+            plan.push_key(Key::all(), Question::Channels { is_sharded, pattern }.into())
+                .map(|()| Shape::Union)
+        }
+        _ => PUBSUB.plan_fall_back(args[0]),
+    }
+}
+
+/// `PUBSUB` for this node's subscribers: on its cluster port, whose clients add up the nodes' replies, and at level 3.
 pub fn pubsub(Context { client, node, out, .. }: &mut Context, args: Args) -> Result<(), Error> {
     if let Some(list) = client.channel_list.take() {
         return list.write(out);

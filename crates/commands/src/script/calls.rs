@@ -9,7 +9,7 @@ use super::listings::Patterns;
 use super::position::call_position;
 use crate::Args;
 use crate::error::{Error, quote};
-use crate::family::channels::publish;
+use crate::family::channels::{plan_pubsub, publish};
 use crate::family::connection::{self, Database};
 use crate::family::scan::pattern;
 use crate::limits::is_too_long;
@@ -141,6 +141,8 @@ impl<'r, 'a> Calls<'r, 'a> {
             (Action::Publish(kind), ..) => {
                 let receivers = if self.is_statement {
                     0
+                } else if self.eval.level >= skein_data::Level::DATABASES {
+                    self.counts.receivers(self.recorder.source(), name(args[0])?, kind == Kind::Sharded)
                 } else {
                     self.counts
                         .get(self.recorder.source(), name(args[0])?, kind == Kind::Sharded)
@@ -166,6 +168,13 @@ impl<'r, 'a> Calls<'r, 'a> {
                 self.lacks_share |= names.is_none();
                 let names = names.ok_or(Error::ShardLeaves)?;
                 names.iter().fold(out.array(names.len()), |out, name| out.bulk(name));
+            }
+            (_, _, "pubsub") if self.eval.level >= skein_data::Level::DATABASES => {
+                self.plan.start_call();
+                let (shape, source) = (plan_pubsub(&mut self.plan, args)?, self.recorder.source());
+                let answers =
+                    self.plan.steps().iter().map(|step| self.counts.answer(source, step).map(|it| (0, it)));
+                shape.write(&answers.collect::<Option<Vec<_>>>().ok_or(Error::OutputTooLarge)?, out);
             }
             (_, _, "time") => {
                 self.has_read_time = true;

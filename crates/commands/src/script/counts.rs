@@ -1,19 +1,23 @@
-//! The replies to a run's `PUBLISH` calls.
+//! What one run is told about subscribers.
 //!
-//! Only the client's node can count its subscribers. So when it lets a leader run the scripts again, it adds the counts that they have used
-//! to the program. A channel's name may change from run to run, so it also adds [excerpts](Excerpt) of its subscriptions. A leader that
-//! needs a count which follows from neither gives up.
+//! A node that lets a leader run the scripts again adds the replies to their `PUBLISH` calls to the program, in the place of the first
+//! script's key, which is empty. The leader counts for other channels of its own shard, and gives up if it needs any more.
 //!
-//! All this takes the place of the first script's key, which is empty.
+//! At level 3 only the client's node counts, and only its own subscribers. A channel's name may change from run to run, so there it also
+//! adds [excerpts](Excerpt) of its subscriptions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use skein_data::limits::{MAX_KEY_BYTES, MAX_TRANSACTION_BYTES};
 use skein_data::script::Source;
-use skein_data::{Blob, Op, Step, Transaction};
+use skein_data::{Blob, Key, Level, Op, Output, Question, Step, Transaction};
 
 use crate::node::ScriptHost;
 use crate::subscribers::Excerpt;
+
+/// One read asks no more.
+const MAX_QUESTIONS: usize = MAX_TRANSACTION_BYTES / MAX_KEY_BYTES;
 
 /// No more are made.
 const MAX_EXCERPTS: usize = 4;
@@ -23,6 +27,8 @@ pub(super) struct Counts {
     /// By channel, and whether that is a shard channel.
     known: BTreeMap<(Blob, bool), u32>,
     excerpts: Vec<Excerpt>,
+    /// The first of the questions whose answers it has [guessed](super::headcounts).
+    pub lacking: BTreeSet<(Key, Question)>,
     /// The work that may yet be spent on counting.
     pub budget_bytes: isize,
 }
@@ -36,9 +42,36 @@ impl Counts {
     pub fn of(program: &Transaction, budget_bytes: isize) -> Self {
         let sent = program.steps.iter().find(|step| is_script(step)).map(|step| &step.key.name);
         let (known, excerpts) = sent.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default();
-        Self { known, excerpts, budget_bytes }
+        Self { known, excerpts, lacking: BTreeSet::new(), budget_bytes }
     }
 
+    /// The reply to a `PUBLISH`.
+    pub fn receivers(&mut self, source: &dyn Source, channel: Blob, is_sharded: bool) -> u32 {
+        let id = (channel, is_sharded);
+        if !self.known.contains_key(&id)
+            && let Some(Some(Output::Integer(count))) =
+                self.ask(source, &Key::data(id.0.clone()), &Question::Receivers { is_sharded })
+        {
+            self.known.insert(id.clone(), count.try_into().unwrap_or(u32::MAX));
+        }
+        self.known.get(&id).copied().unwrap_or(0)
+    }
+
+    /// The output of a step of `PUBSUB`, unless that is too large.
+    pub fn answer(&mut self, source: &dyn Source, step: &Step) -> Option<Output> {
+        let question = Step::question(std::slice::from_ref(step))?;
+        self.ask(source, &step.key, &question).unwrap_or_else(|| Some(question.nobody()))
+    }
+
+    fn ask(&mut self, source: &dyn Source, key: &Key, question: &Question) -> Option<Option<Output>> {
+        let answer = source.headcount(key, question, &mut self.budget_bytes);
+        if answer.is_none() && self.lacking.len() < MAX_QUESTIONS {
+            self.lacking.insert((key.clone(), question.clone()));
+        }
+        answer
+    }
+
+    /// The reply to a `PUBLISH` at level 3.
     pub fn get(&mut self, source: &dyn Source, channel: Blob, is_sharded: bool) -> Option<u32> {
         let (id, budget_bytes) = ((channel, is_sharded), &mut self.budget_bytes);
         let count = self
@@ -58,7 +91,8 @@ impl Counts {
         }
         let all = host.subscribers().cloned().unwrap_or_default();
         let mut channels = self.known.keys().map(|(name, is_sharded)| (name, *is_sharded));
-        for _ in 0..MAX_EXCERPTS {
+        let is_local = program.scripts().all(|eval| eval.level < Level::DATABASES);
+        for _ in (0..MAX_EXCERPTS).filter(|_| is_local) {
             let uncovered = channels.find(|&channel| !excerpts.iter().any(|it| it.covers(channel)));
             excerpts.extend(uncovered.and_then(|channel| all.excerpt(channel)));
         }

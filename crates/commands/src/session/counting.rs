@@ -1,10 +1,11 @@
-//! Counts the subscribers for each `PUBLISH` of a transaction, as that starts.
+//! At level 3, whose leaders count nothing, this counts the node's own subscribers for each `PUBLISH` of a transaction.
 //!
 //! The count travels in its step, so that a token saves it with the rest of the answer.
 
-use skein_data::{Op, Step, Transaction};
+use skein_data::{Level, Op, Step, Transaction};
 
 use super::RequestId;
+use crate::NodeInfo;
 use crate::node::ScriptHost;
 use crate::subscribers::Search;
 
@@ -16,8 +17,9 @@ pub(super) struct Counting {
 }
 
 impl Counting {
-    pub fn is_needed_by(transaction: &Transaction) -> bool {
-        transaction.steps.iter().any(|step| matches!(step.op, Op::Publish(_)))
+    pub fn is_needed_by(transaction: &Transaction, node: &dyn NodeInfo) -> bool {
+        node.level() < Level::DATABASES
+            && transaction.steps.iter().any(|step| matches!(step.op, Op::Publish(_)))
     }
 
     /// All its counts must be 0.

@@ -74,6 +74,8 @@ pub enum Request {
     },
     /// Hear the channels of these slots, and then call [`Session::on_listening`].
     Listen(Vec<std::ops::RangeInclusive<u16>>),
+    /// Tell the leaders of these slots how many subscribers the node has now, and then call [`Session::on_counted`].
+    Count(Vec<std::ops::RangeInclusive<u16>>),
 }
 
 /// An `ASYNC` unit that the node is working on.
@@ -321,7 +323,7 @@ impl Session {
     ) -> Option<(RequestId, Request)> {
         if self.counting.is_none() {
             match self.next_request(node, budget_bytes)? {
-                (id, Request::Run(attempt)) if Counting::is_needed_by(&attempt.transaction) => {
+                (id, Request::Run(attempt)) if Counting::is_needed_by(&attempt.transaction, node) => {
                     self.counting = Some(Box::new(Counting::new(id, attempt.transaction)));
                 }
                 other => return Some(other),

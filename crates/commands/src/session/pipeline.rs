@@ -163,18 +163,21 @@ impl Pipeline {
 
     pub fn push(
         &mut self,
-        (command, work): (&'static str, Work),
+        (command, mut work): (&'static str, Work),
         protocol: Protocol,
         stamp_us: u64,
         output: &mut Buffer,
     ) {
-        match &work {
+        match &mut work {
             Work::Reply(text) if self.queue.is_empty() => return output.tail().extend_from_slice(text),
             // No message may come between this change and its reply.
             Work::Subscribe(change) if change.effect != Effect::Add => {
                 assert!(self.queue.is_empty(), "it has waited for its turn");
                 change.remove_from(&mut self.subscriber, &mut self.watches);
-                return output.tail().extend_from_slice(&change.reply);
+                if change.names.is_empty() {
+                    return output.tail().extend_from_slice(&change.reply);
+                }
+                change.effect = Effect::Confirm { has_added: false };
             }
             _ => {}
         }
@@ -267,7 +270,9 @@ impl Pipeline {
                     }
                 }
                 Work::Subscribe(change) => {
-                    self.subscriber.get_or_insert_with(|| change.enter(node));
+                    if change.effect == Effect::Add {
+                        self.subscriber.get_or_insert_with(|| change.enter(node));
+                    }
                     return Some(self.start(node));
                 }
                 Work::Topology(_) => return Some(self.start(node)),
@@ -333,7 +338,8 @@ impl Pipeline {
                 self.started = (waiting > 0).then(|| Started::new(plan, waiting, node));
                 Request::Run(std::mem::take(&mut **plan).transaction.into())
             }
-            Work::Subscribe(change) => Request::Listen(change.slots()),
+            Work::Subscribe(change) if change.effect == Effect::Add => Request::Listen(change.slots()),
+            Work::Subscribe(change) => Request::Count(change.slots()),
             _ => Request::FindLeaders,
         }
     }
@@ -436,13 +442,19 @@ impl Pipeline {
         inquiry.write(found, node, &mut entry.writer(output));
     }
 
-    pub fn finish_subscribing(&mut self, output: &mut Buffer) {
+    /// Makes the subscriptions, or sends the reply if that has been done.
+    pub fn go_on_subscribing(&mut self, output: &mut Buffer) {
         self.running = 0;
-        let Work::Subscribe(change) = self.pop().work else {
+        let Some(Work::Subscribe(change)) = self.queue.front_mut().map(|entry| &mut entry.work) else {
             panic!("this request is not for a subscription")
         };
-        self.subscriber.iter().for_each(|all| all.add(change.kind, &change.names));
-        output.tail().extend_from_slice(&change.reply);
+        if change.effect == Effect::Add {
+            self.subscriber.iter().for_each(|all| all.add(change.kind, &change.names));
+            change.effect = Effect::Confirm { has_added: true };
+        } else {
+            output.tail().extend_from_slice(&change.reply);
+            self.pop();
+        }
     }
 
     pub fn write_topology(&mut self, node: &dyn NodeInfo, output: &mut Buffer) {

@@ -10,8 +10,12 @@ use super::{Phase, RequestId, Session};
 use crate::NodeInfo;
 use crate::error::Error;
 use crate::family::channels::{Change, Effect, write_message};
+use crate::interpreter::Work;
 use crate::resp::{Protocol, Writer};
 use crate::subscribers::Subscriber;
+
+/// A reply stops waiting for the leaders once it is this large together with the messages behind it.
+const HELD_BYTES: usize = 64 << 10;
 
 impl Change {
     pub(super) fn enter(&self, node: &dyn NodeInfo) -> Subscriber {
@@ -20,7 +24,7 @@ impl Change {
 
     pub(super) fn remove_from(&self, subscriber: &mut Option<Subscriber>, watches: &mut Watches) {
         match self.effect {
-            Effect::Add => {}
+            Effect::Add | Effect::Confirm { .. } => {}
             Effect::Remove => subscriber.iter().for_each(|all| all.remove(self.kind, &self.names)),
             Effect::RemoveLast => *subscriber = None,
             Effect::Reset => (*subscriber, *watches) = Default::default(),
@@ -31,7 +35,19 @@ impl Change {
 impl Session {
     /// Ends a [`Request::Listen`](super::Request::Listen). The subscriptions begin here.
     pub fn on_listening(&mut self, id: RequestId) {
-        self.finish_request(id, |_, output, pipeline| pipeline.finish_subscribing(output));
+        self.finish_request(id, |_, output, pipeline| pipeline.go_on_subscribing(output));
+    }
+
+    /// Ends a [`Request::Count`](super::Request::Count). So a subscriber is counted only once it gets messages, and is told only once it is counted.
+    pub fn on_counted(&mut self, id: RequestId, has_room: bool) {
+        match self.pipeline.first_work() {
+            Some(Work::Subscribe(change))
+                if !has_room && change.effect == (Effect::Confirm { has_added: true }) =>
+            {
+                self.refuse_listening(id, "a shard of these channels has too many subscriptions")
+            }
+            _ => self.on_listening(id),
+        }
     }
 
     /// Refuses one, and ends the connection, since the commands that follow were read as a subscriber's.
@@ -48,13 +64,24 @@ impl Session {
 
     /// Gives it a message of which it is a [receiver](crate::Search::receivers).
     pub fn deliver(&mut self, publication: &Publication, pattern: Option<&Blob>) {
-        if self.phase != Phase::Dropped {
-            write_message(
-                publication,
-                pattern,
-                &mut Writer { bytes: self.output.tail(), protocol: self.interpreter.protocol() },
-            );
-            self.has_answer = true;
+        if self.phase == Phase::Dropped {
+            return;
         }
+        let protocol = self.interpreter.protocol();
+        if let Some(Work::Subscribe(change)) = self.pipeline.first_work()
+            && matches!(change.effect, Effect::Confirm { .. })
+            && !change.reply.is_empty()
+        {
+            if change.reply.len() + publication.size_bytes() <= HELD_BYTES {
+                return write_message(
+                    publication,
+                    pattern,
+                    &mut Writer { bytes: &mut change.reply, protocol },
+                );
+            }
+            self.output.tail().append(&mut change.reply);
+        }
+        write_message(publication, pattern, &mut Writer { bytes: self.output.tail(), protocol });
+        self.has_answer = true;
     }
 }

@@ -198,6 +198,9 @@ const fn data(name: &'static str, arity: i8, planner: Planner, summary: &'static
     Command::new(name, arity, Action::Data(planner), summary)
 }
 
+/// What takes the place of `PUBSUB`'s row wherever it covers all nodes.
+pub(crate) const PUBSUB_OF_ALL: Command = data("pubsub", -2, channels::plan_pubsub, "");
+
 const fn procedure(name: &'static str, arity: i8, parser: ProcedureParser, summary: &'static str) -> Command {
     Command::new(name, arity, Action::Procedure(parser), summary)
 }
@@ -364,7 +367,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             Command::new("unsubscribe", -1, Action::Unsubscribe(Kind::Channel), "Stops listening to channels.").only(TopLevel),
             Command::new("punsubscribe", -1, Action::Unsubscribe(Kind::Pattern), "Stops listening to patterns.").only(TopLevel),
             Command::new("sunsubscribe", -1, Action::Unsubscribe(Kind::Sharded), "Stops listening to shard channels.").reads(All).only(TopLevel),
-            local("pubsub", -2, channels::pubsub, "Describes this node's subscriptions."),
+            local("pubsub", -2, channels::pubsub, "Counts subscribers, or lists their channels."),
         ]),
         ("stream", &[
             data("xlen", 2, streams::xlen, "Counts the entries.").reads(First),

@@ -121,7 +121,7 @@ fn a_watch_that_is_too_large_never_lets_exec_run_unguarded() {
 fn a_session_does_no_more_at_a_time_than_its_budget_allows() {
     let long_key =
         encode(&[vec!["HMGET".into(), "k".repeat(MAX_KEY_BYTES)], vec!["f".into(); 3_000]].concat());
-    let deferred = [&b"MULTI\nPUBSUB NUMPAT\n"[..], &b"COMMAND\n".repeat(100), b"EXEC\n"].concat();
+    let deferred = [&b"MULTI\nSCRIPT EXISTS x\n"[..], &b"COMMAND\n".repeat(100), b"EXEC\n"].concat();
     for input in [
         b"COMMAND\n".repeat(1_000),
         b"MULTI\nCOMMAND\nDISCARD\n".repeat(1_000),

@@ -1,14 +1,20 @@
 //! However many subscriptions a node has, a session does only its budget's worth of work on them at a time.
+//!
+//! It counts them itself at level 3. The simulator has the tests of leaders that count.
 
 use skein_commands::script::{Execution, Next, ScriptHost, rerun};
 use skein_commands::{Request, Session};
 use skein_data::script::Source;
-use skein_data::{Key, Op, Record, ShardTime, SlotMap};
+use skein_data::{Key, Level, Op, Record, ShardTime, SlotMap};
 
 use crate::memory::Memory;
 use crate::turns::{ask, send};
 
 const BUDGET_BYTES: isize = 128 << 10;
+
+fn at_level_3() -> Memory {
+    Memory { level: Some(Level::OLDEST), ..Memory::default() }
+}
 
 fn subscriber(memory: &mut Memory, command: &str, names: impl Iterator<Item = String>) -> Session {
     let mut session = Session::new(1);
@@ -36,7 +42,7 @@ fn patterns() -> impl Iterator<Item = String> {
 
 #[test]
 fn counting_the_receivers_of_a_block_is_spread_over_turns() {
-    let memory = &mut Memory::default();
+    let memory = &mut at_level_3();
     let _subscriber = subscriber(memory, "PSUBSCRIBE", patterns());
     let (replies, turns, _) = measure(memory, &format!("MULTI ; {}EXEC", "PUBLISH 999 m ; ".repeat(200)));
     assert!(replies.ends_with(&":3 ".repeat(200)) && turns > 20, "{turns}");
@@ -46,7 +52,7 @@ fn counting_the_receivers_of_a_block_is_spread_over_turns() {
 
 #[test]
 fn a_script_that_counts_many_receivers_runs_in_the_background() {
-    let memory = &mut Memory::default();
+    let memory = &mut at_level_3();
     let _subscriber = subscriber(memory, "PSUBSCRIBE", patterns());
     let script = |sum: &str| {
         format!(
@@ -59,7 +65,7 @@ fn a_script_that_counts_many_receivers_runs_in_the_background() {
 
 #[test]
 fn listing_channels_is_spread_over_turns_and_has_a_limit() {
-    let memory = &mut Memory::default();
+    let memory = &mut at_level_3();
     let name = |number: u32| format!("{number:04000}");
     let _subscriber = subscriber(memory, "SUBSCRIBE", (0..9_000).map(name));
     for pipeline in
@@ -105,7 +111,7 @@ impl Source for Leader {
 
 #[test]
 fn a_leader_uses_the_counts_of_the_clients_node_or_gives_up() {
-    let (mut memory, mut session) = (Memory::default(), Session::new(1));
+    let (mut memory, mut session) = (at_level_3(), Session::new(1));
     ask(&mut memory, &mut session, "SET a 5");
     memory.guesses = Some(memory.records.clone());
     send(&mut session, "EVAL \"return redis.call('INCR', 'a') == 1 and redis.call('PUBLISH', 'a', 'm')\" 0");
@@ -144,7 +150,7 @@ fn leaders_counts(memory: &mut Memory, channels: &str) -> Option<Vec<u32>> {
 
 #[test]
 fn a_leader_counts_for_many_channels_and_for_those_that_depend_on_the_data() {
-    let memory = &mut Memory::default();
+    let memory = &mut at_level_3();
     assert_eq!(leaders_counts(memory, "'order:' .. n"), Some(vec![0]));
 
     let users = (0..1_000).map(|number| format!("{{a}}user:{number}"));

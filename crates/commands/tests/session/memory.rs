@@ -100,7 +100,7 @@ impl Memory {
                 script.run(self);
                 session.slow_script_ran(id, *script);
             }
-            Request::Listen(_) => session.on_listening(id),
+            Request::Listen(_) | Request::Count(_) => session.on_listening(id),
             Request::Wait { .. } => session.abandon_wait(id),
             Request::Survey(survey) => {
                 let own = ClientRow { session: session.row(), ..ClientRow::default() };

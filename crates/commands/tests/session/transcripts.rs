@@ -110,6 +110,7 @@ fn describe(request: &Request) -> String {
         Request::Run(attempt) => &attempt.transaction,
         Request::RunSlow(_) => return "run a slow script".into(),
         Request::Listen(slots) => return format!("listen to {slots:?}"),
+        Request::Count(slots) => return format!("count at {slots:?}"),
         Request::Wait { keys, .. } => return format!("wait for {keys:?}"),
         Request::Survey(survey) => return format!("{survey:?}"),
         Request::FindLeaders => return "find the leaders".into(),

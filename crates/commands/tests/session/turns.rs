@@ -90,8 +90,12 @@ fn reset_ends_the_subscriptions_in_the_same_step_as_the_login() {
 }
 
 #[test]
-fn subscribers_are_counted_when_the_command_runs() {
-    let (memory, listener, session) = (&mut Memory::default(), &mut Session::new(1), &mut Session::new(2));
+fn at_level_3_subscribers_are_counted_when_the_command_runs() {
+    let (memory, listener, session) = (
+        &mut Memory { level: Some(skein_data::Level::OLDEST), ..Memory::default() },
+        &mut Session::new(1),
+        &mut Session::new(2),
+    );
     for (command, counted) in
         [("PUBLISH c m", ":0"), ("SPUBLISH c m", ":0"), ("PUBSUB NUMSUB c", "*2 $1 c :0")]
     {

@@ -1,7 +1,7 @@
-//! How a node with subscribers reads what a shard has published.
+//! How a node with subscribers reads what a shard has published, and has its subscribers counted.
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Publication, ShardId, SlotRange};
+use skein_data::{Handover, MoveId, Publication, ShardId, SlotRange, Topic};
 
 use crate::{Index, OriginTag};
 
@@ -58,4 +58,59 @@ impl Polled {
     pub fn size_bytes(&self) -> usize {
         self.messages.iter().flatten().map(Publication::size_bytes).sum()
     }
+}
+
+/// How the replicas of a shard learn how many subscribers each node has on its channels. It needs level 4.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Counting {
+    /// From a node with subscribers, to each replica.
+    Report(Box<Report>),
+    /// From a replica whose copy of the node's counts is wrong: send those after this topic, or from the first.
+    Resend(Option<Box<Topic>>),
+    /// From the leader: its copy is as of this report.
+    Taken {
+        /// The report.
+        id: ReportId,
+        /// Except for topics that it had no room for.
+        is_full: bool,
+        /// The slots that it is giving away.
+        leaving: Option<Leaving>,
+    },
+    /// From a leader that is new, or has begun to give slots away: report now.
+    Remind(Option<Leaving>),
+    /// To that leader: the target of this move has the node's counts.
+    Followed(MoveId),
+}
+
+/// A move, whose target needs the counts of its slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Leaving {
+    /// Its id.
+    pub id: MoveId,
+    /// Which slots go where.
+    pub handover: Handover,
+}
+
+/// Orders the reports of one process.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReportId {
+    /// A random number.
+    pub process: u64,
+    /// It rises with each report.
+    pub number: u64,
+}
+
+/// Some of a node's counts at one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Report {
+    /// Its id.
+    pub id: ReportId,
+    /// Topics, and how many subscribers they have now.
+    pub counts: Vec<(Topic, u32)>,
+    /// It answers a [`Counting::Resend`]. Then the node has no other topic after the first of these and up to the second.
+    pub page: Option<[Option<Topic>; 2]>,
+    /// The sum of the [checksums](Topic::checksum) of all its counts there.
+    pub checksum: u64,
+    /// The leader is to say when it has [taken](Counting::Taken) it.
+    pub wants_answer: bool,
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
-pub use self::channels::{Bookmark, Detour, Poll, Polled};
+pub use self::channels::{Bookmark, Counting, Detour, Leaving, Poll, Polled, Report, ReportId};
 pub use self::evidence::{
     Dating, Decision, Destinations, Evidence, Fate, Offer, Outcome, Proposal, QuorumAck, Validity, Vote,
 };
@@ -57,6 +57,8 @@ pub enum Message {
     },
     /// About messages that a subscriber waits for.
     Detour(Detour),
+    /// About how many subscribers there are.
+    Counting(Counting),
 }
 
 // Every message is moved half a dozen times. Up to this size that takes a few instructions, and no call.
@@ -117,7 +119,8 @@ impl Message {
             Self::Request(Request::Part { .. }) => "part",
             Self::Request(Request::Poll(_) | Request::Check(_))
             | Self::Notice(Notice::Polled(_))
-            | Self::Detour(_) => "channels",
+            | Self::Detour(_)
+            | Self::Counting(_) => "channels",
             Self::Request(Request::Tick(_)) => "tick",
             Self::Request(Request::Read(..) | Request::KeepKeys(..)) | Self::ReadReply(..) => "read",
             Self::Notice(Notice::Contended(..) | Notice::Turn(..)) | Self::Request(Request::Turn(..)) => {
@@ -158,4 +161,4 @@ macro_rules! into_message {
     )*};
 }
 
-into_message!(Health, Evidence, Request, Notice, Routing, Detour);
+into_message!(Health, Evidence, Request, Notice, Routing, Detour, Counting);

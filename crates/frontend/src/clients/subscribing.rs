@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use skein_commands::script::ScriptHost;
-use skein_commands::{RequestId, Search, Subscribers};
+use skein_commands::{RequestId, Search, Session, Subscribers};
 use skein_data::{Map, Publication, SLOTS};
 use skein_protocol::{Heard, Refusal};
 
@@ -57,6 +57,24 @@ impl<H: Host> Clients<H> {
     }
 
     pub(super) fn listen(&mut self, key: usize, request: RequestId, slots: Vec<RangeInclusive<u16>>) {
+        self.note_waiting(key, request);
+        self.host.listen(self.clients[key].serial, slots);
+    }
+
+    pub(super) fn await_count(&mut self, key: usize, request: RequestId, slots: Vec<RangeInclusive<u16>>) {
+        self.note_waiting(key, request);
+        self.host.count_subscribers(Some((self.clients[key].serial, slots)));
+    }
+
+    /// Nobody waits for the change when a subscriber closes.
+    #[inline]
+    pub(super) fn pass_on_counts(&mut self) {
+        if self.host.node().subscribers().is_some_and(Subscribers::take_news) {
+            self.host.count_subscribers(None);
+        }
+    }
+
+    fn note_waiting(&mut self, key: usize, request: RequestId) {
         let Self { audience, clients, .. } = self;
         if audience.keys.len() + audience.joining.len() > 4 * clients.len() {
             let is_open =
@@ -65,7 +83,6 @@ impl<H: Host> Clients<H> {
             audience.joining.retain(|&serial, (key, _)| is_open(serial, *key));
         }
         audience.joining.insert(clients[key].serial, (key, request));
-        self.host.listen(clients[key].serial, slots);
     }
 
     pub(super) fn pass_on_heard(&mut self) {
@@ -87,19 +104,21 @@ impl<H: Host> Clients<H> {
                 Heard::Missed(slots) => self.disconnect_subscribers(slots),
                 Heard::Silence(slots) => self.note_silence(slots),
                 Heard::Outage(slots) => self.disconnect_if(|all, serial| all.hears_only(serial, slots)),
-                &Heard::Joined(serial) => self.end_joining(serial, None),
-                &Heard::Refused(serial, shard) => self.end_joining(serial, Some(Refusal::Unreachable(shard))),
+                &Heard::Joined(serial) => self.end_joining(serial, Session::on_listening),
+                &Heard::Refused(serial, shard) => self.end_joining(serial, |session, id| {
+                    session.refuse_listening(id, Refusal::Unreachable(shard))
+                }),
+                &Heard::Counted { client, has_room } => {
+                    self.end_joining(client, |session, id| session.on_counted(id, has_room))
+                }
             }
         }
     }
 
-    fn end_joining(&mut self, serial: u64, refusal: Option<Refusal>) {
+    fn end_joining(&mut self, serial: u64, end: impl FnOnce(&mut Session, RequestId)) {
         let Some((key, request)) = self.audience.joining.remove(&serial) else { return };
         let Some(client) = self.find((key, serial)) else { return };
-        match refusal {
-            Some(refusal) => client.session.refuse_listening(request, refusal),
-            None => client.session.on_listening(request),
-        }
+        end(&mut client.session, request);
         if !client.has_missed_messages {
             self.audience.keys.insert(serial, key);
         }

@@ -144,6 +144,8 @@ impl Host for Node {
 
     fn listen(&mut self, _: u64, _: Vec<std::ops::RangeInclusive<u16>>) {}
 
+    fn count_subscribers(&mut self, _: Option<(u64, Vec<std::ops::RangeInclusive<u16>>)>) {}
+
     fn shut_down(&mut self, _: &mut Sink) -> io::Result<()> {
         Ok(())
     }

@@ -121,6 +121,11 @@ impl Listener {
         !self.legs.is_empty()
     }
 
+    /// The slots that it listens to, and where.
+    pub fn ranges(&self) -> impl Iterator<Item = SlotRange> {
+        self.legs.values().map(|leg| leg.range)
+    }
+
     pub fn wake_us(&self) -> u64 {
         if self.is_listening() { self.due_us } else { u64::MAX }
     }

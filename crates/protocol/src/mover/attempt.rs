@@ -317,6 +317,8 @@ impl Attempt {
                 self.send(ControlOp::Record(table.records_until_ms - table.window.now_ms), tools);
             }
             self.phase = Phase::CatchingUp { rounds: rounds + 1, left_bytes: pending_bytes.max(1) };
+        } else if tools.env.cx.target_lacks_counts {
+            return false;
         } else {
             (self.phase, self.sealing_us) = (Phase::Sealing, tools.env.cx.monotonic_us);
             self.send(ControlOp::Seal(self.id), tools);

@@ -1,6 +1,7 @@
 //! One node's whole protocol state, and the interface through which its host drives it.
 
 mod changes;
+mod channels;
 mod slots;
 mod succession;
 mod suspension;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use skein_data::{AwaitedKey, Due, Output, ShardId, ShardState, Verdict, View, WaiterId, Walk, WalkResult};
 
 use crate::active_expiry::ActiveExpiry;
-use crate::channels::Listener;
+use crate::channels::{Counter, Listener, Registry, Reporter};
 use crate::context::Context;
 use crate::delegate::Delegate;
 use crate::delivery::{ApplyQueue, LoggedEntries, Scheduler};
@@ -53,6 +54,9 @@ pub struct Replica {
     mover: Mover,
     waiters: Waiters,
     listener: Listener,
+    reporter: Reporter,
+    registry: Registry,
+    counter: Counter,
     /// The last committed state of slots that the hints have been given.
     shard_state: Arc<ShardState>,
     /// Present only while the replica leads and has applied the log that it inherited.
@@ -112,6 +116,9 @@ impl Replica {
             mover: Mover::default(),
             waiters: Waiters::default(),
             listener: Listener::default(),
+            reporter: Reporter::new(nonce),
+            registry: Registry::default(),
+            counter: Counter::default(),
             shard_state: Arc::default(),
             scheduler: None,
             leader_queue: Lanes::new(),
@@ -152,16 +159,6 @@ impl Replica {
     /// After that attempt the host must call this again, or the next waiter is woken late.
     pub fn handle_wait(&mut self, waiter: WaiterId, keys: Vec<AwaitedKey>) {
         self.waiters.set(waiter, keys, &self.cx);
-    }
-
-    /// A client wants the messages on the channels of these slots, which are in order. [`Event::Heard`](crate::Event::Heard) answers it, and brings those.
-    pub fn listen(&mut self, client: u64, slots: Vec<std::ops::RangeInclusive<u16>>) {
-        self.listener.join(client, slots, &self.cx);
-    }
-
-    /// No client has a subscription any longer, or waits for one.
-    pub fn stop_listening(&mut self) {
-        self.listener.stop();
     }
 
     /// Whether it has so much under way at this shard that the host had better keep further requests waiting.
@@ -380,6 +377,7 @@ impl Replica {
         self.cx.stalls = self.stopwatch.stalls();
         let tail = self.group.log().tail().index;
         self.scheduler.iter_mut().for_each(|scheduler| scheduler.begin_turn(tail, &self.cx));
+        self.counter.begin_turn();
         self.apply_queue.report_progress(&mut self.group, &self.cx);
         while !self.inbox.is_empty() {
             for _ in 0..self.warm_inbox() {
@@ -414,7 +412,7 @@ impl Replica {
             .as_ref()
             .map_or(u64::MAX, |leader| leader.wake_us(&self.cx).min(leader.awaited.wake_us()));
         let wake_us = self.group.wake_us(&self.cx).min(sweep_us).min(scheduler_us).min(gossip_us);
-        self.stopwatch.set_alarm(wake_us.min(self.waiters.wake_us()).min(self.listener.wake_us()))
+        self.stopwatch.set_alarm(wake_us.min(self.waiters.wake_us()).min(self.channels_wake_us()))
     }
 
     fn is_replaying(&self) -> bool {

@@ -43,7 +43,9 @@ impl Replica {
 
     /// Says which level is active. A host must do so before each turn.
     pub fn set_level(&mut self, level: skein_data::Level) {
-        self.cx.settings.level = level;
+        if std::mem::replace(&mut self.cx.settings.level, level) != level {
+            self.reporter.wake();
+        }
     }
 
     /// Starts to give slots to another shard. Unless that fails at once, one [`Event::Moved`](crate::Event::Moved) follows.

@@ -4,13 +4,16 @@ use skein_data::View;
 
 use super::warming::{warm_backlog, warm_learned};
 use super::{Input, Replica};
+use crate::channels::Counter;
 use crate::context::Context;
+use crate::delegate::Delegate;
 use crate::delivery::{Env, Scheduler};
 use crate::group::Group;
+use crate::lanes::Lanes;
 use crate::warming::pop_rewinding;
 use crate::{
-    Ballot, Detour, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag,
-    Position, Request, Routing,
+    Ballot, Evidence, GroupHeader, GroupMessage, Health, Message, NodeId, Notice, OriginTag, Position,
+    Request, Routing,
 };
 
 /// Borrows the scheduler's environment from a replica. A method would borrow the scheduler too.
@@ -47,6 +50,7 @@ impl Replica {
                 _,
                 Message::Routing(Routing::Gossip(_) | Routing::AskHolds(_) | Routing::AskRoster(_))
                 | Message::Detour(_)
+                | Message::Counting(_)
                 | Message::Ping(_)
                 | Message::Pong { .. },
             ) => {}
@@ -63,6 +67,7 @@ impl Replica {
             }
             Input::PeerLost(peer) => {
                 self.gossip.on_peer_lost(peer, cx);
+                self.registry.on_peer_lost(peer, cx);
                 self.scheduler.iter_mut().for_each(|scheduler| scheduler.awaited.on_lost(peer));
                 // Every node of the cluster may have had a link to it. Were they all to look for its successor, their
                 // probes would hold up the election. One that has no work finds out when it next sends something.
@@ -112,6 +117,7 @@ impl Replica {
             Message::Notice(notice) => self.on_notice(from, notice),
             Message::Routing(routing) => self.on_routing(from, routing),
             Message::Detour(detour) => self.on_detour(from, detour),
+            Message::Counting(message) => self.on_counting(from, message),
             Message::Ping(sent_us) => cx.on_ping(from, sent_us),
             Message::Pong { sent_us, wall_us } => {
                 cx.on_pong(from, sent_us, wall_us);
@@ -157,6 +163,9 @@ impl Replica {
             Notice::Turn(key, request) => self.delegate.on_turn(from, key, request, &mut self.directory, cx),
             Notice::Polled(polled) => {
                 self.directory.hear(from);
+                if !polled.gone.is_empty() {
+                    self.reporter.wake();
+                }
                 self.listener.on_polled(from, *polled, cx);
             }
             Notice::Ready(waiters) => {
@@ -174,26 +183,6 @@ impl Replica {
                 let has_leader = self.group.known_leader().is_some() && !self.group.awaits_slow_disks();
                 self.delegate.on_ask_release(from, id, has_leader, cx)
             }
-        }
-    }
-
-    fn on_detour(&mut self, from: NodeId, detour: Detour) {
-        let Self { cx, apply_queue, .. } = self;
-        match detour {
-            Detour::Recall(poll) => {
-                let has_recovered = self.group.incarnation().is_some();
-                if let Some(answer) =
-                    apply_queue.backlog.recall(*poll, has_recovered, apply_queue.txn_table(), cx)
-                {
-                    cx.send(from, Notice::Polled(Box::new(answer)));
-                }
-            }
-            Detour::AskReaches(shard) => {
-                if cx.settings.slots.is_active(shard) && self.directory.verify(shard, cx) {
-                    cx.send(from, Detour::Reaches(shard));
-                }
-            }
-            Detour::Reaches(shard) => self.listener.on_reached(shard, cx),
         }
     }
 
@@ -324,35 +313,23 @@ impl Replica {
             self.apply_queue.advance(&self.group, &mut self.logged, &mut self.cx);
             self.learn_committed_slots();
             self.follow_group();
+            self.advance_registry();
             self.group.relay(self.learner.held(self.cx.me.shard), &mut self.cx);
 
             let mut env = env_of!(self);
-            let Self { delegate, scheduler, leader_queue, .. } = self;
+            let Self { delegate, scheduler, leader_queue, counter, .. } = self;
             while let Some(shard) = env.directory.poll_found() {
                 // Parts first: a status query that overtook its part would get the transaction refused.
                 delegate.on_leader_found(shard, env.directory, env.cx);
                 scheduler.iter_mut().for_each(|scheduler| scheduler.on_leader_found(shard, &mut env));
                 self.waiters.on_leader_found(shard, env.cx);
                 self.listener.on_leader_found(shard);
+                self.reporter.remind(shard);
             }
             if let Some(scheduler) = scheduler {
                 scheduler.catch_up(self.apply_queue.applied(), &mut env);
                 delegate.answer_direct(env.group.leader().read_index.confirmed, env.group.commit(), env.cx);
-                while scheduler.takes_requests(env.cx)
-                    && let Some((from, request)) = leader_queue.pop()
-                {
-                    warm_backlog(leader_queue, scheduler);
-                    scheduler.receive(from, request, store, &mut env);
-                }
-                while scheduler.takes_requests(env.cx)
-                    && let Some((request, is_witnessed)) = delegate.next_unserved(env.directory, env.cx)
-                {
-                    delegate.on_served(
-                        scheduler.receive_direct(request, is_witnessed, store, &mut env),
-                        env.directory,
-                        env.cx,
-                    );
-                }
+                serve_requests(scheduler, (leader_queue, delegate), counter, store, &mut env);
             }
             delegate.send_unserved(env.directory, env.cx);
             loop {
@@ -379,6 +356,7 @@ impl Replica {
                 scheduler.answer_polls(&self.apply_queue.backlog, &mut env);
             }
             self.listener.advance(env.directory, env.cx);
+            self.reporter.advance(&self.listener, env.directory, env.cx);
             if self.cx.loopback.is_empty() && !self.delegate.has_unserved() {
                 return;
             }
@@ -410,7 +388,7 @@ impl Replica {
             // After a fence the replica is re-elected at once. It keeps the parts that it had not logged, so that
             // they need not be resent.
             let parts = old.parts_after(group.log().tail().index).filter(|_| group.leads_or_campaigns());
-            parts.for_each(|part| self.leader_queue.push(part, false));
+            parts.chain(self.counter.drain()).for_each(|part| self.leader_queue.push(part, false));
         }
         if let Some(start) =
             start.filter(|_| self.scheduler.is_none() && Some(apply_queue.applied()) >= group.serves_from())
@@ -468,6 +446,37 @@ impl Replica {
         if let Some(scheduler) = &mut self.scheduler {
             scheduler.sweep(store, &mut env_of!(self));
         }
+    }
+}
+
+/// Gives the scheduler as many requests as it takes: those of other nodes, and then the delegate's direct ones.
+#[inline]
+fn serve_requests(
+    scheduler: &mut Scheduler,
+    (leader_queue, delegate): (&mut Lanes<(NodeId, Request)>, &mut Delegate),
+    counter: &mut Counter,
+    store: &impl View,
+    env: &mut Env,
+) {
+    while scheduler.takes_requests(env.cx)
+        && let Some((from, request)) = leader_queue.pop()
+    {
+        warm_backlog(leader_queue, scheduler);
+        if let Some(request) = counter.admit(from, request, env.cx) {
+            scheduler.receive(from, request, store, env);
+        }
+    }
+    while scheduler.takes_requests(env.cx)
+        && let Some((from, request)) = counter.poll(env.cx)
+    {
+        scheduler.receive(from, request, store, env);
+    }
+    while scheduler.takes_requests(env.cx)
+        && let Some((request, is_witnessed)) = delegate.next_unserved(env.directory, env.cx)
+    {
+        let counted = counter.admit(env.cx.me, request, env.cx);
+        let result = counted.and_then(|it| scheduler.receive_direct(it, is_witnessed, store, env));
+        delegate.on_served(result, env.directory, env.cx);
     }
 }
 

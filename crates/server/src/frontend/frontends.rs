@@ -118,7 +118,7 @@ impl Frontends {
     /// Passes on what the replica has heard.
     pub fn on_heard(&self, heard: Heard) {
         match &heard {
-            Heard::Joined(serial) | Heard::Refused(serial, _) => {
+            Heard::Joined(serial) | Heard::Refused(serial, _) | Heard::Counted { client: serial, .. } => {
                 self.mailbox_of(*serial).post(FrontendMail::Heard(heard))
             }
             Heard::Messages(messages) if messages.is_empty() => {}

@@ -104,6 +104,10 @@ impl Host for FrontendHost {
         self.sessions.replica.mailbox.post(Mail::Listen(serial, slots));
     }
 
+    fn count_subscribers(&mut self, waiting: Option<(u64, Vec<std::ops::RangeInclusive<u16>>)>) {
+        self.sessions.replica.mailbox.post(Mail::CountSubscribers(waiting));
+    }
+
     fn shut_down(&mut self, socket: &mut Socket) -> io::Result<()> {
         socket.shut_down(&self.registry)
     }

@@ -121,6 +121,10 @@ impl Genuineness {
         self.listeners.extend(slots.iter().map(|slots| (node, slots.clone())));
     }
 
+    pub fn forget_listeners(&mut self) {
+        self.listeners.clear();
+    }
+
     /// A node listens to whole ranges, and follows each of their slots.
     fn listeners(&self) -> impl Iterator<Item = Participants> {
         self.listeners.iter().flat_map(move |(delegate, slots)| {
@@ -199,6 +203,7 @@ impl Genuineness {
             [] if is_for_listener(message) && self.listeners().any(|listener| listener.holds([from, to])) => {
                 true
             }
+            [] if message.kind() == "channels" => false,
             [] if matches!(message, Message::Routing(Routing::NotLeader(None)))
                 && self.searches.contains(&[to, from]) =>
             {

@@ -92,6 +92,7 @@ fn limits(rng: &mut Rng) -> Limits {
         expired_at_once: 256,
         block_bytes: rng.pick(&[1, 300, 2_000, 2_000]),
         backlog_bytes: rng.pick(&[400, 2_000, 20_000]),
+        subscription_bytes: 1 << 20,
         max_cost_bytes: if rng.percent(10) { LOW_COST_LIMIT_BYTES } else { MAX_COST_BYTES },
         cheap_bytes: rng.pick(&[300, 1_000, 16_000, 16_000]),
         turn_bytes: rng.pick(&[2_000, 1 << 20, 1 << 20]),

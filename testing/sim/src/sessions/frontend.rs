@@ -21,6 +21,7 @@ use crate::world::World;
 struct Node {
     id: String,
     slots: SlotMap,
+    level: skein_data::Level,
     now: Now,
     status: Status,
     scripts: ScriptCache,
@@ -33,6 +34,7 @@ struct Node {
     waits: Vec<WaitChange>,
     surveys: Vec<(Ticket, Survey)>,
     subscribers: Subscribers,
+    recounts: Vec<Option<(u64, Vec<RangeInclusive<u16>>)>>,
     joins: Vec<(u64, Vec<RangeInclusive<u16>>)>,
     wants_leaders: bool,
 }
@@ -69,6 +71,8 @@ impl Frontend {
             waits: Vec::new(),
             surveys: Vec::new(),
             subscribers: Subscribers::default(),
+            recounts: Vec::new(),
+            level: world.level(node),
             joins: Vec::new(),
             wants_leaders: false,
         };
@@ -101,12 +105,15 @@ impl Frontend {
         }
         let host = self.clients.host();
         (host.now, host.status) = (now, world.status(self.node).expect("it is awake"));
-        host.slots = world.slot_map(self.node).clone();
+        (host.slots, host.level) = (world.slot_map(self.node).clone(), world.level(self.node));
         ready.into_iter().for_each(|key| self.clients.on_ready(key, NodeSocket::on_ready));
         self.clients.on_polled(now_us);
         self.accept(now_us);
         self.report(world, now_us);
         woken.into_iter().for_each(|waiter| self.clients.on_woken(waiter));
+        if !heard.is_empty() && self.clients.host().subscribers.is_empty() {
+            world.stop_listening(self.node);
+        }
         heard.into_iter().for_each(|heard| self.clients.on_heard(heard));
 
         let attempts = self.clients.host().attempts.clone();
@@ -127,6 +134,9 @@ impl Frontend {
         let host = self.clients.host();
         host.stopped_walks.drain(..).for_each(|rest| world.stop_walk(self.node, rest));
         host.joins.drain(..).for_each(|(client, slots)| world.listen(self.node, client, slots));
+        for waiting in host.recounts.drain(..) {
+            world.count_subscribers(self.node, host.subscribers.take_changes(), waiting);
+        }
         host.waits.drain(..).for_each(|change| world.wait(self.node, change));
         if host.wants_leaders || !host.surveys.is_empty() || !host.slow_scripts.is_empty() {
             self.wake_us = now_us;
@@ -209,6 +219,10 @@ impl ScriptHost for Node {
 }
 
 impl NodeInfo for Node {
+    fn level(&self) -> skein_data::Level {
+        self.level
+    }
+
     fn id(&self) -> &str {
         &self.id
     }
@@ -282,6 +296,10 @@ impl Host for Node {
 
     fn listen(&mut self, serial: u64, slots: Vec<RangeInclusive<u16>>) {
         self.joins.push((serial, slots));
+    }
+
+    fn count_subscribers(&mut self, waiting: Option<(u64, Vec<RangeInclusive<u16>>)>) {
+        self.recounts.push(waiting);
     }
 
     fn shut_down(&mut self, socket: &mut NodeSocket) -> io::Result<()> {

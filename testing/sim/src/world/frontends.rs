@@ -1,5 +1,7 @@
 //! What a node's real [frontend](crate::sessions) needs of the world.
 
+use std::ops::RangeInclusive;
+
 use skein_commands::script::Attempt;
 use skein_data::WaiterId;
 use skein_frontend::WaitChange;
@@ -7,6 +9,24 @@ use skein_protocol::{NodeId, Now, Prepared, Ticket};
 
 use super::{Input, Topic, World, trace};
 use crate::check::history::CallRole;
+
+/// What a frontend tells its replica of its subscribers.
+#[derive(Debug)]
+pub(super) enum SubscriberInput {
+    Listen(u64, Vec<RangeInclusive<u16>>),
+    Count(Vec<(skein_data::Topic, u32)>, Option<(u64, Vec<RangeInclusive<u16>>)>),
+    Stop,
+}
+
+impl SubscriberInput {
+    pub fn give(self, replica: &mut skein_protocol::Replica) {
+        match self {
+            Self::Listen(client, slots) => replica.listen(client, slots),
+            Self::Count(counts, waiting) => replica.count_subscribers(counts, waiting),
+            Self::Stop => replica.stop_listening(),
+        }
+    }
+}
 
 impl World {
     /// It changes at every start and crash.
@@ -23,9 +43,40 @@ impl World {
         self.input(0, node, Input::Wait(change));
     }
 
-    pub(crate) fn listen(&mut self, node: NodeId, client: u64, slots: Vec<std::ops::RangeInclusive<u16>>) {
+    pub(crate) fn listen(&mut self, node: NodeId, client: u64, slots: Vec<RangeInclusive<u16>>) {
         self.checkers.genuineness.on_listen(self.replica_on(node), &slots);
-        self.input(0, node, Input::Listen(client, slots));
+        self.input(0, node, Input::Subscribers(SubscriberInput::Listen(client, slots)));
+    }
+
+    pub(crate) fn stop_listening(&mut self, node: NodeId) {
+        self.input(0, node, Input::Subscribers(SubscriberInput::Stop));
+    }
+
+    pub(crate) fn count_subscribers(
+        &mut self,
+        node: NodeId,
+        counts: Vec<(skein_data::Topic, u32)>,
+        waiting: Option<(u64, Vec<RangeInclusive<u16>>)>,
+    ) {
+        self.input(0, node, Input::Subscribers(SubscriberInput::Count(counts, waiting)));
+    }
+
+    /// No node has a subscriber any longer, so from now on a message about channels is an error.
+    pub fn forget_listeners(&mut self) {
+        self.checkers.genuineness.forget_listeners();
+    }
+
+    /// Raises a running process's level, and gives it a turn.
+    pub fn activate(&mut self, node: NodeId, level: skein_data::Level) {
+        self.process(node).replica.borrow_mut().set_level(level);
+        self.count_subscribers(node, Vec::new(), None);
+    }
+
+    pub(crate) fn level(&self, node: NodeId) -> skein_data::Level {
+        self.machine(node)
+            .process
+            .as_ref()
+            .map_or(self.settings.level, |it| it.replica.borrow().settings().level)
     }
 
     pub(crate) fn take_heard(&mut self, node: NodeId) -> Vec<skein_protocol::Heard> {

@@ -155,7 +155,7 @@ enum Input {
     Request(Ticket, Transaction),
     RunScripts(Ticket),
     WalkStopped(Walk),
-    Listen(u64, Vec<std::ops::RangeInclusive<u16>>),
+    Subscribers(frontends::SubscriberInput),
     Wait(skein_frontend::WaitChange),
     Message(NodeId, Message),
     Unsent(NodeId, Message),

@@ -287,7 +287,7 @@ impl World {
                 unreachable!("these are never queued")
             }
             Input::Disk(event) => event.deliver(replica),
-            Input::Listen(client, slots) => replica.listen(client, slots),
+            Input::Subscribers(input) => input.give(replica),
             Input::Wait((waiter, keys)) => replica.handle_wait(waiter, keys),
             Input::WalkStopped(rest) => replica.handle_walk_stopped(&rest),
             Input::Message(from, message) => replica.handle_message(from, message),

@@ -6,14 +6,14 @@ use skein_sim::sessions::{Connection, Sessions};
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
-fn shard_0() -> impl Iterator<Item = NodeId> {
+pub fn shard_0() -> impl Iterator<Item = NodeId> {
     (0..3).map(|replica| NodeId { shard: 0, replica })
 }
 
 /// Its clients use shard 2, which has no faults. At first shard 0 has the channel `b`, and shard 1 has `c`.
-struct Stage {
-    cluster: TestCluster,
-    sessions: Sessions,
+pub struct Stage {
+    pub cluster: TestCluster,
+    pub sessions: Sessions,
 }
 
 impl Stage {
@@ -21,11 +21,11 @@ impl Stage {
         Ok(Self { cluster: TestCluster::new(settings(3))?, sessions: Sessions::default() })
     }
 
-    fn run(&mut self, for_us: u64) -> TestResult {
+    pub fn run(&mut self, for_us: u64) -> TestResult {
         Ok(self.sessions.run(&mut self.cluster.world, for_us)?)
     }
 
-    fn open(&mut self, at: &str, commands: &str) -> TestResult<Connection> {
+    pub fn open(&mut self, at: &str, commands: &str) -> TestResult<Connection> {
         let connection = self.sessions.connect(&self.cluster.world, node(at)?);
         self.sessions.send(connection, &format!("{}\r\n", commands.replace("; ", "\r\n")));
         Ok(connection)
@@ -43,11 +43,11 @@ impl Stage {
         Err(format!("{commands} got {:?}", self.texts(connection)).into())
     }
 
-    fn texts(&self, connection: Connection) -> Vec<&str> {
+    pub fn texts(&self, connection: Connection) -> Vec<&str> {
         self.sessions.replies(connection).iter().map(|reply| &reply.text[..]).collect()
     }
 
-    fn messages(&self, subscriber: Connection, channel: &str) -> Vec<&str> {
+    pub fn messages(&self, subscriber: Connection, channel: &str) -> Vec<&str> {
         let before = format!("$1 {channel} $");
         let all = self
             .texts(subscriber)
@@ -57,7 +57,7 @@ impl Stage {
     }
 
     /// Cuts these nodes off from shard 0.
-    fn cut(&mut self, names: &[&str], for_us: u64) -> TestResult {
+    pub fn cut(&mut self, names: &[&str], for_us: u64) -> TestResult {
         for name in names {
             for replica in shard_0() {
                 self.cluster.world.cut(node(name)?, replica, for_us);
@@ -67,7 +67,7 @@ impl Stage {
         Ok(())
     }
 
-    fn order_move(&mut self, channel: &str, from: u16) {
+    pub fn order_move(&mut self, channel: &str, from: u16) {
         let (slot, world) = (slot_of(channel.as_bytes()), &mut self.cluster.world);
         if let Some(leader) = world.leader(from) {
             world.move_slots(

@@ -33,6 +33,7 @@ mod forecasts;
 mod forks;
 mod full_disks;
 mod handover;
+mod headcounts;
 mod heirs;
 mod histories;
 mod hot_accounts;
