@@ -146,6 +146,7 @@ A few words come up everywhere:
 - [Consumer groups](consumer-groups.md)
 - [Packaging](packaging.md)
 - [Levels and rolling restarts](levels.md)
+- [Retiring levels 1 and 2](retiring-levels.md)
 - [Blocking commands](blocking.md)
 - [Figures for Redis's tools](redis-tools.md)
 - [Pub/sub](channels.md)

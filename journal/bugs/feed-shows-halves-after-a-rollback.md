@@ -1,6 +1,6 @@
 # After a rollback to copies made after its cursor, a feed showed halves of transactions
 
-Status: open if the copies are from before level 3 was finalized. Otherwise fixed at level 3, except after [a lost move](feed-misses-the-target-of-a-lost-move.md). Found by a model testing the feed.
+Status: fixed, except after [a lost move](feed-misses-the-target-of-a-lost-move.md). Found by a model testing the feed.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ Receipts are recorded once level 3 is active. A byte at the end of a frame's hea
 The level alone would not tell: a node that restarts at level 3 records old blocks again, while another shard still has its old frames for them.
 Readers of 0.2.0 do not look at that byte, and pass over a receipt, which is a change that names no block.
 
-## What is left
+## Copies from before level 3
 
 A model testing the fix copied shard 1 at level 2, finalized, and wrote to both shards. It stopped all nodes, put the copies back, and started shard 1 first. The feed showed the half and went on, and a backup added to its chain.
 That came in 4 of 4 runs in which shard 1 got a request before shard 0 was back, and in 0 of 4 in which shard 0 kept running.
@@ -34,6 +34,8 @@ Followers learn the level later than their leader, so the result may depend on t
 | --- | --- |
 | Record receipts at every level. | The fix first did, and caught this case in 2 of 2 runs. But that writes a new format while the cluster may still go back to 0.2.0. |
 | A change says that level 3 was active everywhere when it was proposed, and no frame excuses such a one. | Nodes activate a level at different moments, and a proposer would have to know that all have. It changes the format, and was not built. |
+
+That gap closed when [levels 1 and 2 were retired](../retiring-levels.md). An old folder is raised before its node records anything, so every new frame has the byte. A node that still runs 0.3.0 on such a folder has the gap.
 
 ## What it does not do
 
@@ -50,4 +52,4 @@ While somebody reads, about 25 bytes on each replica of a shard that a writing t
 
 On real processes, `feed::rollbacks` and `backup::following::it_adds_no_half_of_a_transaction_that_one_shard_has_lost`. All failed before.
 `merge::tests` in `skein-changes` has frames from before level 3, and a timestamp that is used again. Every simulated seed with a reader fails at a false alarm, and the mutant is `NoReceipts`.
-For the open case, `a_transaction_does_not_come_out_if_a_shard_has_lost_it_together_with_level_3` in `merge::tests` is expected to fail.
+`upgrades::a_feed_shows_no_half_…` puts one shard back on the folders of each earlier release.

@@ -16,7 +16,7 @@ A forced shard sends the moves that it was told of before it answers a query abo
 
 ## Test
 
-`histories::flips::a_target_keeps_its_rows_…` catches `LostFlipIsAbandoned`. `below_level_3_a_target_hears_…` catches `RefusalOvertakesNewsOfFlip`.
+`histories::flips::a_target_keeps_its_rows_…` catches `LostFlipIsAbandoned`. `a_target_hears_…` catches `RefusalOvertakesNewsOfFlip`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A saved rejection named a neighbouring command
 
-Status: open after a restore, while the level rises, or if the client's clock is over 5 s ahead. Otherwise fixed. Found by the model that fixed [the saved commits](finalize-scrambles-a-saved-answer.md).
+Status: fixed as far as the stored bytes allow. What is left, after a restore or if the client's clock was over 5 s ahead, is [a stated limit](../../docs/promises.md#why-these-limits-cannot-be-lifted). Found by the model that fixed [the saved commits](finalize-scrambles-a-saved-answer.md).
 
 ## How it showed
 
@@ -21,12 +21,16 @@ Such a rejection names no command: `DECLINED a requirement is not met`, or an `E
 
 A `SENT` that is further ahead passes for that of a later request. To doubt every token would take the number from clusters that left level 1 long ago.
 
-A model testing the fix found two more gaps. A restored cluster is founded at a higher level, though its tokens are from level 1. And a node that is still at level 1 when a `ONCE` is queued doubts nothing.
-Both have that same objection, since neither node knows when level 1 ended. An expected-failure test shows the first.
+A model testing the fix found two more gaps. One was a node that is still at level 1 when a `ONCE` is queued, and went when [that level was retired](../retiring-levels.md). The other is a restored cluster, which is founded at a higher level though its tokens are from level 1.
+
+## Why the rest stays
+
+No release saves such answers any more, but the old ones cannot be repaired. A token holds a hash of its commands and one position, so a migration cannot renumber it. A backup names no level, and a `SENT` may be a week ahead.
+So a right number would take knowledge that nothing has kept. The only other way is to drop the number from every rejection that fits two layouts, in every cluster and for good. That would make sound answers worse, to mend those of one hour.
 
 ## Tests
 
-`a_saved_rejection_that_fits_two_commands_names_neither` in `crates/commands/tests/session/levels/mod.rs`. The test before it compares the two records. No test on real processes covers the node's note of the time.
+`levels/first_level.rs` in the session tests of `skein-commands` has records that level 1 saved. One test shows that two different rejections have the same record. No test on real processes covers the node's note of the time.
 
 ## Cost
 

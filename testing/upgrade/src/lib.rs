@@ -6,6 +6,8 @@
 //! ```sh
 //! cargo run -p skein-upgrade -- --skein RELEASED_BINARY --level L --to testing/upgrade/fixtures/format-N-level-L killed backed-up
 //! ```
+//!
+//! A folder that ends in `under-0.3.0` has clusters that that release ran without their being finalized.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
