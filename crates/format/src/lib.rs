@@ -15,6 +15,7 @@ mod founding;
 mod history;
 mod ids;
 mod message;
+mod operator;
 mod part;
 mod piece;
 mod prefetched;
@@ -35,6 +36,9 @@ pub use ids::{
     Position, Replicas, TxnId,
 };
 pub use message::*;
+pub use operator::{
+    DiskLoss, LearnerState, LogRegression, MoveOrder, MoveReport, Order, Role, Span, Stage, Trace,
+};
 pub use part::{AnnouncedReplies, OtherParts, Packed, PreparedPart};
 pub use piece::{PieceFrame, PieceSource};
 pub use prefetched::{Prefetched, PrefetchedView};

@@ -1,6 +1,6 @@
 //! Whether a shard can spare a replica. `/safe-to-stop` and `skein restart` both go by this.
 
-use skein_protocol::Role;
+use skein_format::Role;
 
 use crate::NodeStatus;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use skein_config::{ClusterId, Origin};
 use skein_data::{Leftovers, Level, Levels, Move, ShardId, SlotMap, SlotRange};
-use skein_protocol::{DiskLoss, LearnerState, LogRegression, Role};
+use skein_format::{DiskLoss, LearnerState, LogRegression, Role};
 
 use crate::latency::LatencyHistogram;
 use crate::warnings::Warning;

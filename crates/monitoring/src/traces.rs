@@ -1,10 +1,10 @@
-//! Keeps a node's sampled [traces](skein_protocol::Trace): the latest ones, and sums over all.
+//! Keeps a node's sampled [traces](skein_format::Trace): the latest ones, and sums over all.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
-use skein_protocol::{NodeId, Stage};
+use skein_format::{NodeId, Stage};
 
 const MAX_KEPT: usize = 4_096;
 
@@ -53,13 +53,13 @@ pub struct Span {
 
 impl Trace {
     /// A replica's trace, with the nodes' names.
-    pub fn new(trace: &skein_protocol::Trace, name_of: impl Fn(NodeId) -> String, at_ms: u64) -> Self {
+    pub fn new(trace: &skein_format::Trace, name_of: impl Fn(NodeId) -> String, at_ms: u64) -> Self {
         let kind = match trace.shards.len() {
             _ if trace.is_read => Kind::Read,
             1 => Kind::Local,
             _ => Kind::CrossShard,
         };
-        let named = |span: &skein_protocol::Span| Span {
+        let named = |span: &skein_format::Span| Span {
             stage: span.stage,
             node: name_of(span.node),
             wait_us: span.wait_us,

@@ -1,37 +1,8 @@
-//! What an operator asks of the mover, and is told.
+//! Why the mover has not done what an operator has asked.
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
-use skein_data::ShardId;
-
 use crate::Refusal;
-
-/// Asks a leader to give some of its slots to another shard. It moves the first of them, and as many more as it can copy in a few seconds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MoveOrder {
-    /// The first slot.
-    pub first: u16,
-    /// The last slot.
-    pub last: u16,
-    /// The target.
-    pub to: ShardId,
-    /// How fast the stored rows may be copied. Those that are written meanwhile do not count.
-    pub bytes_per_s: u64,
-}
-
-/// What an order has achieved.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MoveReport {
-    /// The last slot that has moved.
-    pub last: u16,
-    /// The rows that were copied.
-    pub rows: u64,
-    /// Their size.
-    pub bytes: u64,
-    /// The time from asking for the seal until the source knew of the flip.
-    pub pause_us: u64,
-}
 
 /// Why an order has failed. Its slots stay where they are, unless its flip was on its way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

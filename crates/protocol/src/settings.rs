@@ -1,6 +1,5 @@
 //! The cluster's shape, its timers and its limits.
 
-use serde::{Deserialize, Serialize};
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES};
 use skein_data::script::RunScripts;
 use skein_data::{Budget, MapChanges, ShardId, SlotMap};
@@ -11,18 +10,6 @@ const MS: u64 = 1_000;
 
 /// The default [`Timing::refuse_us`].
 pub(crate) const DEADLINE_US: u64 = 700 * MS;
-
-/// Which transactions wait for one another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Order {
-    /// Only those that conflict.
-    #[default]
-    #[serde(rename = "conflict-aware")]
-    ConflictAware,
-    /// All that share a shard. One stalled shard soon stalls them all; this is kept to show the difference.
-    #[serde(rename = "total-order")]
-    Total,
-}
 
 /// A replica's configuration.
 #[derive(Clone, Debug)]
@@ -63,7 +50,7 @@ pub struct Settings {
     /// is off, for it adds a message delay to a quiet commit, and `retry_us` to an idle shard's failover. See `journal/a-thousand-nodes.md`.
     pub spares_links: bool,
     /// Which transactions wait for one another.
-    pub order: Order,
+    pub order: skein_format::Order,
     /// How long tokens are kept.
     pub keep_tokens_ms: u64,
     /// How far beyond its proposals a leader has its followers save their clocks. If another shard proposes a still
@@ -100,7 +87,7 @@ impl Settings {
             awaits_restore: false,
             shares_hosts: true,
             spares_links: false,
-            order: Order::ConflictAware,
+            order: skein_format::Order::ConflictAware,
             keep_tokens_ms: 3_600_000,
             reservation_us: 100 * MS,
             trace: false,

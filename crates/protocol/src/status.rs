@@ -2,10 +2,7 @@
 
 use std::fmt;
 
-use serde::{Deserialize, Serialize};
-use skein_data::ShardId;
-
-use crate::{Ballot, History, Index, NodeId, Origin};
+use crate::{Ballot, DiskLoss, History, Index, LearnerState, LogRegression, NodeId, Origin, Role};
 
 /// A summary of a replica's state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,36 +65,6 @@ pub struct Status {
     pub clock_skew_us: Option<i64>,
 }
 
-/// What a replica does for its shard, as far as it knows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    /// It leads and serves, unless a higher ballot exists that it has not heard of.
-    Leader,
-    /// It follows a leader, or is looking for one.
-    Follower,
-    /// It has started, and cannot be counted on yet.
-    #[default]
-    Recovering,
-}
-
-impl Role {
-    /// The word that operators see.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Leader => "leader",
-            Self::Follower => "follower",
-            Self::Recovering => "recovering",
-        }
-    }
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(self.name())
-    }
-}
-
 /// Disk work that has long made no progress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stall {
@@ -115,51 +82,6 @@ impl fmt::Display for Stall {
                 "cannot read, apply or checkpoint: its store has stalled; check whether its disk is full, hung or damaged"
             }
         })
-    }
-}
-
-/// A replica's disk lacked committed blocks that the replica had acked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskLoss {
-    /// The disk was empty, or in quarantine. Otherwise it was an old copy.
-    pub was_empty: bool,
-    /// How far a peer knows the replica to have saved the log.
-    pub acked_index: Index,
-    /// How far the log on this disk had reached.
-    pub found_index: Index,
-}
-
-impl fmt::Display for DiskLoss {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { was_empty, acked_index, found_index } = self;
-        let how = if *was_empty { "an empty disk" } else { "a disk that was rolled back" };
-        write!(
-            f,
-            "started with {how}: its log reached block {found_index}, but it had saved block {acked_index}"
-        )
-    }
-}
-
-/// A shard's new leader lacks a block that a majority had acked. More of the shard's disks were rolled
-/// back or lost than it tolerates.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogRegression {
-    /// The shard.
-    pub shard: ShardId,
-    /// How far this node had seen a majority of it ack the log.
-    pub seen_index: Index,
-    /// A block that a new leader has written.
-    pub claimed_index: Index,
-}
-
-impl fmt::Display for LogRegression {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { shard, seen_index, claimed_index } = self;
-        write!(
-            f,
-            "saw shard {shard} lose commits: its log had reached block {seen_index}, and a new leader wrote block \
-             {claimed_index}; transactions with other shards may be half applied"
-        )
     }
 }
 
@@ -186,22 +108,6 @@ pub enum Waiting {
     Diverged(Vec<NodeId>),
     /// It is a learner, and waits to be promoted.
     Learner(LearnerState),
-}
-
-/// How far a learner has come with copying from its predecessor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum LearnerState {
-    /// The predecessor does not answer.
-    NoAnswer,
-    /// Its disk is full or hangs, so it could not do the predecessor's work.
-    BadDisk,
-    /// It is copying a snapshot or the log.
-    Copying,
-    /// It has all the committed data, and keeps up.
-    CaughtUp,
-    /// It takes over as soon as the predecessor has had time to drain its clients.
-    Promoted,
 }
 
 /// Why the peers that have answered a recovering replica are not enough.

@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, ensure};
 use serde_reflection::{ContainerFormat, Samples, Tracer, TracerConfig};
 use skein_cluster::LocalCluster;
 use skein_data::{self as data, Level, Op, Part};
-use skein_protocol::{Entry, Proposed, TxnId};
+use skein_format::{Entry, Proposed, TxnId};
 use skein_storage::DataDir;
 use skein_upgrade::Expected;
 

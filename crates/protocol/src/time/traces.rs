@@ -4,10 +4,9 @@
 //! Each of those **milestones** is charged with the time since the one before it. So the waits add up to the request's
 //! latency, and of several things that were awaited at once, the last is charged only with what it added.
 
-use serde::{Deserialize, Serialize};
 use skein_data::ShardId;
 
-use crate::{Ballot, Destinations, Evidence, Index, NodeId, QuorumAck, TxnId};
+use crate::{Ballot, Destinations, Evidence, Index, NodeId, QuorumAck, Span, Stage, Trace, TxnId};
 
 /// One attempt in this many is traced.
 const ONE_IN: u64 = 64;
@@ -15,45 +14,6 @@ const ONE_IN: u64 = 64;
 /// The most traces that are under way, and the most that wait for the host.
 const MAX_OPEN: usize = 64;
 const MAX_ENDED: usize = 1_024;
-
-/// What a request has waited for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Stage {
-    /// To be sent: behind other requests, for a window or a leader, or in earlier attempts.
-    Queue,
-    /// A leader's proposal.
-    Proposal,
-    /// A leader's vote, or its evaluation of a read. Both wait for conflicting transactions.
-    Locks,
-    /// This leader's next round.
-    Batch,
-    /// A majority of a leader's shard, to save the request or to confirm the read.
-    Majority,
-    /// Anything after those, such as another node's answer to a read.
-    Answer,
-}
-
-/// One span of a [`Trace`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Span {
-    /// What was awaited.
-    pub stage: Stage,
-    /// The node that it was awaited from.
-    pub node: NodeId,
-    /// For how long.
-    pub wait_us: u64,
-}
-
-/// One request, from its admission until its answer is known.
-#[derive(Clone, Debug)]
-pub struct Trace {
-    /// Its shards.
-    pub shards: Destinations,
-    /// Whether it bypassed the log.
-    pub is_read: bool,
-    /// Its waits, in order.
-    pub spans: Vec<Span>,
-}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Tracer {
