@@ -100,6 +100,24 @@ tests:
         exp_samples:
           - { labels: '{alertname="SkeinFeedBehind", reader="stopped"}', value: 1 }
 
+  - name: a following backup that stands still alerts within a minute, and one that was stopped in order does not, whoever missed that
+    interval: 15s
+    input_series:
+      - { series: 'skein_backup_timestamp_seconds{job="stuck", node="s0a"}', values: 0+15x4 60x8 }
+      - { series: 'skein_backup_following{job="stuck", node="s0a"}', values: 1x12 }
+      - { series: 'skein_backup_timestamp_seconds{job="stuck", node="restarted"}', values: 0x12 }
+      - { series: 'skein_backup_following{job="stuck", node="restarted"}', values: 0x12 }
+      - { series: 'skein_backup_timestamp_seconds{job="sound", node="s0a"}', values: 0 0+15x11 }
+      - { series: 'skein_backup_following{job="sound", node="s0a"}', values: 1x12 }
+      - { series: 'skein_backup_timestamp_seconds{job="stopped", node="s0a"}', values: 0+15x2 30x10 }
+      - { series: 'skein_backup_following{job="stopped", node="s0a"}', values: 1 1 0x10 }
+      - { series: 'skein_backup_timestamp_seconds{job="stopped", node="cut off"}', values: 0 15x11 }
+      - { series: 'skein_backup_following{job="stopped", node="cut off"}', values: 1x12 }
+    promql_expr_test:
+      - expr: count by (job) (ALERTS{alertstate="firing", alertname="SkeinBackupBehind"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{job="stuck"}', value: 1 }]
+
   - name: a backup counts for 26 hours even if its nodes restart, and a cluster without any alerts
     interval: 1h
     input_series:

@@ -185,7 +185,16 @@ groups:
         annotations:
           summary: The feed {{ $labels.reader }} is over a minute behind.
 
-      # Nodes forget the time when they restart, so this looks back. With `skein backup --follow`, five minutes is a better bound.
+      # The nodes that have heard from the backup last know whether it still follows. It reports every 5 s.
+      - alert: SkeinBackupBehind
+        expr: >
+          time() - max by (job) (skein_backup_timestamp_seconds * (skein_backup_following == 1)) > 30
+          unless max by (job) (skein_backup_timestamp_seconds) > max by (job) (skein_backup_timestamp_seconds * skein_backup_following)
+        labels: { severity: page }
+        annotations:
+          summary: The following backup of {{ $labels.job }} lacks the writes of over 30 s.
+
+      # Nodes forget the time when they restart, so this looks back.
       - alert: SkeinBackupOld
         expr: time() - max by (job) (max_over_time(skein_backup_timestamp_seconds[26h])) > 26 * 3600
         for: 30m

@@ -9,12 +9,15 @@
 //! runs/RUN/changes/N      a segment: the Parts of consecutive transactions, and readings
 //! runs/RUN/outdates/BASE  nothing: the chains on that base are of a history that the cluster had abandoned before this one
 //! finished/RUN-N          nothing: the run has reported this head to its user
+//! index                   the names of those notes
 //! closed/RUN              nothing: pruning has been about to delete this run
 //! pruned/RUN              nothing: it has begun to
 //! ```
 //!
 //! A request that has timed out may still arrive, at any later time, and the store keeps whichever came last. So **no name is ever written with
-//! other contents, or needed again once it has been deleted.**
+//! other contents, or needed again once it has been deleted.** The [index](crate::finished) is the exception, and only repeats what the notes say.
+//!
+//! A store may cut a listing short. So **a listing is only a hint:** all that a user has been told of is also found by name.
 //!
 //! A **run** is one command's work, and only that command writes to its folder. So commands need no lock. It writes a head after whatever that
 //! names, and then notes that it has **finished**. So whenever it is killed, all that is named is there, and anything that is missing has been lost.
@@ -28,22 +31,21 @@ use std::fmt;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use skein_data::{Change, SLOTS, ShardId, ShardTime, Timestamp};
 use skein_format::PieceSource;
 
-use crate::place::Place;
-use crate::progress::{Time, now_ms};
+use crate::finished::{self, Finished};
+use crate::place::{AT_ONCE, Place};
+use crate::progress::Time;
+use crate::run_id::RUNS;
+pub(crate) use crate::run_id::RunId;
 
 const LABEL: &str = "skein-backup";
-const RUNS: &str = "runs";
-const FINISHED: &str = "finished";
-const CLOSED: &str = "closed";
-const PRUNED: &str = "pruned";
 
-/// How many objects are read or deleted at once.
-pub(crate) const AT_ONCE: usize = 16;
+/// How many of its heads a run keeps. A reader of the place has so many saves' time to fetch the one that it has found.
+pub(crate) const HEADS_KEPT: u32 = 256;
 
 /// What one transaction has changed on each shard.
 pub(crate) type Parts = Vec<(ShardId, Change)>;
@@ -68,66 +70,6 @@ struct Label {
     cluster: u64,
     /// The last run to have finished in version 1 of the format.
     latest: Option<RunId>,
-}
-
-/// A Unix time in milliseconds, and then some random bits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct RunId(pub u64);
-
-impl RunId {
-    pub fn new() -> Self {
-        const RANDOM_BITS: u32 = 20;
-        Self(now_ms() << RANDOM_BITS | fastrand::u64(..1 << RANDOM_BITS))
-    }
-
-    pub fn folder(self) -> String {
-        format!("{RUNS}/{:016x}", self.0)
-    }
-
-    fn parse(name: &str) -> Option<Self> {
-        u64::from_str_radix(name, 16).ok().map(Self)
-    }
-
-    pub fn heads(self) -> String {
-        self.folder() + "/heads"
-    }
-
-    /// They are numbered from 1. Number 0 is the only head of version 1 of the format.
-    pub fn head(self, number: u32) -> String {
-        if number == 0 { self.folder() + "/head" } else { format!("{}/{number:08}", self.heads()) }
-    }
-
-    pub fn finishing(self, head: u32) -> String {
-        format!("{FINISHED}/{:016x}-{head}", self.0)
-    }
-
-    pub fn base(self) -> String {
-        self.folder() + "/base"
-    }
-
-    pub fn outdated(self) -> String {
-        self.folder() + "/outdates"
-    }
-
-    pub fn outdating(self, base: Self) -> String {
-        format!("{}/{:016x}", self.outdated(), base.0)
-    }
-
-    pub fn closing(self) -> String {
-        format!("{CLOSED}/{:016x}", self.0)
-    }
-
-    pub fn pruning(self) -> String {
-        format!("{PRUNED}/{:016x}", self.0)
-    }
-
-    pub fn rows(self, slot: u16, attempt: u32, number: u32) -> String {
-        format!("{}/rows/{slot:05}-{attempt}-{number}", self.folder())
-    }
-
-    pub fn segment(self, number: u32) -> String {
-        format!("{}/changes/{number:08}", self.folder())
-    }
 }
 
 /// A base has these in order, and they cover all slots.
@@ -228,7 +170,9 @@ pub(crate) struct Archive {
     pub place: Place,
     label: Label,
     /// The heads that runs have finished with, by which the loss of one shows.
-    pub finished: BTreeSet<(RunId, u32)>,
+    pub finished: Finished,
+    /// Why the index cannot be read. Then no chain is sure to be the latest.
+    index_damage: Option<anyhow::Error>,
     pub chains: BTreeMap<RunId, Chain>,
     /// The bases that a later one outdates, although their timestamps are larger.
     outdated: BTreeSet<RunId>,
@@ -239,14 +183,10 @@ pub(crate) struct Archive {
 
 impl Archive {
     pub async fn load(place: &Place) -> Result<Self> {
-        let has_any = place.children("").await?.iter().any(|name| [LABEL, RUNS].contains(&&**name));
+        let has_any = place.has(LABEL).await? || place.children("").await?.contains(&RUNS.to_owned());
         ensure!(has_any, "{place} holds no backup");
         let label: Label = place.get(LABEL).await?;
-        let parse = |name: &String| {
-            let (run, head) = name.split_once('-')?;
-            Some((RunId::parse(run)?, head.parse().ok()?))
-        };
-        let mut finished = BTreeSet::from_iter(place.children(FINISHED).await?.iter().filter_map(parse));
+        let (mut finished, index_damage) = finished::read(place, label.cluster).await?;
         finished.extend(label.latest.map(|run| (run, 0)));
         let names = place.children(RUNS).await?;
         let mut runs = BTreeMap::from_iter(names.iter().filter_map(|name| Some((RunId::parse(name)?, None))));
@@ -255,8 +195,16 @@ impl Archive {
             .map(async |(run, finished)| (run, read_head(place, &label, run, finished).await));
         let heads: Vec<_> = heads.buffered(AT_ONCE).collect().await;
         let (chains, outdated, unfinished, unreadable) = Default::default();
-        let mut archive =
-            Self { place: place.clone(), label, finished, chains, outdated, unfinished, unreadable };
+        let mut archive = Self {
+            place: place.clone(),
+            label,
+            finished,
+            index_damage,
+            chains,
+            outdated,
+            unfinished,
+            unreadable,
+        };
         for (run, head) in heads {
             match head {
                 Ok(Some(chain)) => _ = archive.chains.insert(run, chain),
@@ -265,10 +213,14 @@ impl Archive {
             }
         }
         let bases = Vec::from_iter(archive.longest().into_iter().map(Chain::base));
-        let mut notes =
-            stream::iter(bases).map(async |base| place.children(&base.outdated()).await).buffered(AT_ONCE);
-        while let Some(names) = notes.next().await {
-            archive.outdated.extend(names?.iter().filter_map(|name| RunId::parse(name)));
+        while let Some(latest) = archive.latest().map(Chain::base).filter(|it| !archive.outdated.contains(it))
+        {
+            let notes =
+                stream::iter(bases.clone()).map(async |base| place.has(&base.outdating(latest)).await);
+            if !notes.buffer_unordered(AT_ONCE).try_any(std::future::ready).await? {
+                break;
+            }
+            archive.outdated.insert(latest);
         }
         Ok(archive)
     }
@@ -284,14 +236,10 @@ impl Archive {
 
     /// The archive of this cluster. An empty place becomes one.
     pub async fn of_cluster(place: &Place, cluster: u64) -> Result<Self> {
-        let names = place.children("").await?;
-        if names.iter().all(|name| name == "lost+found") {
+        let is_empty = place.children("").await?.iter().all(|name| name == "lost+found");
+        if !place.has(LABEL).await? {
+            ensure!(is_empty, "{place} is neither empty nor a backup; give a new place");
             place.put(LABEL, &Label { cluster, latest: None }).await?;
-        } else {
-            ensure!(
-                names.iter().any(|name| name == LABEL),
-                "{place} is neither empty nor a backup; give a new place"
-            );
         }
         let archive = Self::load(place).await?;
         ensure!(
@@ -328,11 +276,12 @@ impl Archive {
             Some(ms) => {
                 self.chains.values().filter(|chain| has(chain, ms)).max_by_key(|it| (it.base(), it.last))
             }
+            None if self.index_damage.is_some() => None,
             None => self.latest().filter(|chain| self.unreadable.range(chain.base()..).next().is_none()),
         };
         chosen.ok_or_else(|| {
             let spans = self.offers(|_| true);
-            match (self.unreadable.values().next_back(), until_ms) {
+            match (self.unreadable.values().next_back().or(self.index_damage.as_ref()), until_ms) {
                 (Some(error), _) => anyhow!("{error:#}{spans}"),
                 (None, Some(ms)) if !spans.is_empty() => {
                     anyhow!("{} has no backup of {}{spans}", self.place, Time(ms))
@@ -343,10 +292,24 @@ impl Archive {
     }
 }
 
+/// The last head of a run, if that comes after the one with this number. Those that it keeps are consecutive.
+async fn later_head(place: &Place, run: RunId, number: u32) -> Result<Option<u32>> {
+    let mut last = number + 1;
+    if !place.has(&run.head(last)).await? {
+        return Ok(None);
+    }
+    for step in (0..=HEADS_KEPT.ilog2()).rev().map(|bit| 1 << bit) {
+        last += if place.has(&run.head(last + step)).await? { step } else { 0 };
+    }
+    Ok(Some(last))
+}
+
 /// The chain of a run that has `finished` with at least this head, if any.
 async fn read_head(place: &Place, label: &Label, run: RunId, finished: Option<u32>) -> Result<Option<Chain>> {
     let listed = place.children(&run.heads()).await?.iter().filter_map(|name| name.parse().ok()).max();
-    let known = listed.max(finished);
+    let hint = listed.max(finished);
+    let later = later_head(place, run, hint.unwrap_or(0)).await?;
+    let known = later.or(hint);
     let name = run.head(known.unwrap_or(0));
     let may_be_gone = async || anyhow::Ok(known.is_none() || place.has(&run.closing()).await?);
     let chain = match place.get::<Option<Chain>>(&name).await {
@@ -358,7 +321,7 @@ async fn read_head(place: &Place, label: &Label, run: RunId, finished: Option<u3
     };
     ensure!(chain.cluster == label.cluster, "{place}/{} is from another cluster", run.folder());
     // Version 1 has noted only the last run to finish.
-    let has_finished = finished.is_some() || listed.is_none();
+    let has_finished = finished.is_some() || known.is_none();
     let counts = !chain.is_closed(place).await? || (has_finished && !chain.is_pruned(place).await?);
     Ok(counts.then_some(chain))
 }
@@ -370,6 +333,6 @@ mod tests {
     #[test]
     fn every_type_is_encoded_as_its_golden_file_says() {
         let formats = skein_golden::Formats::default().stored::<Label>().stored::<Chain>().stored::<Piece>();
-        formats.only_of_crate("backup").check("tests/golden");
+        formats.stored::<finished::Index>().only_of_crate("backup").check("tests/golden");
     }
 }

@@ -5,22 +5,22 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
-use futures_util::future::join_all;
 use skein_client::feed::{Batch, Cursor, FeedError, Reader, Source};
 use skein_cluster::RemoteCluster;
 use skein_data::{RestoreStage, Timestamp};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::archive::{Archive, Chain, RunId, Span, reading};
+use crate::archive::{Archive, Chain, HEADS_KEPT, RunId, Span, reading};
 use crate::base::Copier;
 use crate::nodes::{Nodes, PATIENCE};
 use crate::openness::{Closed, Openness};
 use crate::place::Place;
 use crate::progress::Progress;
 use crate::replay::{self, Cut, Replay};
-use crate::upkeep;
+use crate::reporter::{Following, Standing, keep_reporting, report};
+use crate::{finished, upkeep};
 
 /// A segment ends at this size.
 const SEGMENT_BYTES: usize = 8 << 20;
@@ -28,11 +28,8 @@ const SEGMENT_BYTES: usize = 8 << 20;
 /// How often a following backup saves what it has read. The loss of the whole cluster loses about this much, and the time of a save.
 const SAVE_EVERY: Duration = Duration::from_millis(400);
 
-/// How many of its heads it keeps. A reader of the place has so many saves' time to fetch the one that it has seen listed.
-const HEADS_KEPT: u32 = 256;
-
-/// How often it tells the nodes how far it is.
-const REPORT_EVERY: Duration = Duration::from_secs(10);
+/// How often it looks whether its chain is to end.
+const REVIEW_EVERY: Duration = Duration::from_secs(10);
 
 /// How long one that is told to stop waits for the last changes.
 const LAST_CHANGES_TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,6 +46,7 @@ pub struct Backup {
     progress: Progress,
     /// See [`Chain::open_for_ms`].
     open_for_ms: u64,
+    standing: watch::Sender<Standing>,
 }
 
 /// The error of a run that has added to a [closed](Chain::is_closed) chain, or has been taken to be abandoned.
@@ -86,12 +84,21 @@ impl Backup {
     pub async fn new(cluster: &RemoteCluster, place: Place, progress: Progress) -> Result<Self> {
         let seeds = cluster.config.nodes().map(|(_, node)| &node.http);
         let source = Source::of(cluster.config.cluster.0, seeds, cluster.credentials.clone()).await?;
-        Ok(Self { nodes: Nodes::new(cluster), source, place, progress, open_for_ms: 0 })
+        Ok(Self {
+            nodes: Nodes::new(cluster),
+            source,
+            place,
+            progress,
+            open_for_ms: 0,
+            standing: Default::default(),
+        })
     }
 
     /// Takes one backup. It adds to the last one if it can, unless it `is_full`.
     pub async fn take(&self, is_full: bool) -> Result<Span> {
-        Ok(self.first_run(is_full).await?.chain.span)
+        let span = self.first_run(is_full).await?.chain.span;
+        report(&self.nodes, span.to_ms, Following::Unchanged).await;
+        Ok(span)
     }
 
     /// Takes a backup, calls `on_restorable`, and goes on archiving until `stop`.
@@ -104,11 +111,28 @@ impl Backup {
         self.source = self.source.named("backup")?;
         // The nodes delete their changes a file at a time, and so keep some for longer.
         self.open_for_ms = 2 * self.nodes.cluster.config.keep_changes.as_millis() as u64;
+        let (nodes, progress, standing) =
+            (self.nodes.clone(), self.progress.clone(), self.standing.subscribe());
+        let span = tokio::select! {
+            span = self.archive_until(is_full, on_restorable, stop) => span?,
+            never = keep_reporting(&nodes, &progress, standing) => never,
+        };
+        report(&nodes, span.to_ms, Following::Stopped).await;
+        Ok(span)
+    }
+
+    async fn archive_until(
+        mut self,
+        is_full: bool,
+        on_restorable: impl FnOnce(Span),
+        stop: impl Future<Output = ()>,
+    ) -> Result<Span> {
         let mut stop = pin!(stop);
         let mut run = tokio::select! {
             run = self.first_run(is_full) => run?,
             () = &mut stop => bail!("interrupted before this backup could be restored"),
         };
+        report(&self.nodes, run.chain.span.to_ms, Following::Yes).await;
         on_restorable(run.chain.span);
         loop {
             let chain = run.chain.clone();
@@ -119,15 +143,17 @@ impl Backup {
                 }
             };
             match run.save_during(next).await {
-                Ok(Some(next)) => match next? {
-                    Some(next) => std::mem::replace(&mut run, next).settle().await?,
-                    None => drop(tokio::spawn(report(self.nodes.clone(), run.saved_ms))),
-                },
+                Ok(Some(next)) => {
+                    if let Some(next) = next? {
+                        std::mem::replace(&mut run, next).settle().await?;
+                    }
+                }
                 Ok(None) => break,
                 Err(error) => {
                     run.settle().await?;
                     let Some(reason) = reason_for_base(&error) else { return Err(error) };
                     self.progress.say(&format!("Some moments cannot be restored: {reason}."));
+                    self.standing.send_modify(|it| it.lacks_base = true);
                     run = tokio::select! {
                         run = self.next_base() => run?,
                         () = &mut stop => return Err(error),
@@ -156,7 +182,7 @@ impl Backup {
     /// What has ended the last chain, such as a disk that is filling, can end this attempt too.
     async fn next_base(&self) -> Result<Run> {
         loop {
-            match self.finished_run(None).await {
+            match self.run(None).await {
                 Err(error) if error.is::<Closed>() => {}
                 Err(error) if let Some(reason) = reason_for_base(&error) => {
                     self.progress.say(&format!("A new base has failed, and will be tried again: {reason}."));
@@ -174,7 +200,7 @@ impl Backup {
             && !chain.is_closed(&self.place).await?
             && self.place.has(&chain.base().base()).await?
         {
-            sleep(REPORT_EVERY).await;
+            sleep(REVIEW_EVERY).await;
             return Ok(None);
         }
         let next = self.new_base().await;
@@ -185,10 +211,10 @@ impl Backup {
 
     /// A failure is only reported, for the old chain still serves.
     async fn new_base(&self) -> Option<Run> {
-        let result = self.finished_run(None).await;
+        let result = self.run(None).await;
         if let Err(error) = &result {
             self.progress.say(&format!("A new base has failed, and will be tried again: {error:#}"));
-            sleep(REPORT_EVERY).await;
+            sleep(REVIEW_EVERY).await;
         }
         result.ok()
     }
@@ -198,21 +224,14 @@ impl Backup {
         if let Some(last) = archive.latest().filter(|chain| !is_full && !is_long(chain)) {
             let reason = match archive.choose(None) {
                 Err(error) => format!("{error:#}"),
-                Ok(_) => match self.finished_run(Some(last)).await {
+                Ok(_) => match self.run(Some(last)).await {
                     Err(error) if let Some(reason) = reason_for_base(&error) => reason,
                     result => return result,
                 },
             };
             self.progress.say(&format!("This backup cannot be incremental: {reason}."));
         }
-        self.finished_run(None).await
-    }
-
-    /// A run that the nodes know of.
-    async fn finished_run(&self, parent: Option<&Chain>) -> Result<Run> {
-        let run = self.run(parent).await?;
-        report(self.nodes.clone(), run.chain.span.to_ms).await;
-        Ok(run)
+        self.run(None).await
     }
 
     /// Archives up to a new mark: from the end of `parent`, or else from a new base.
@@ -245,7 +264,7 @@ impl Backup {
     }
 
     async fn fill(&self, run: &mut Run, parent: Option<&Chain>, start: Timestamp) -> Result<()> {
-        let Self { nodes, source, place, progress, open_for_ms } = self;
+        let Self { nodes, source, place, progress, open_for_ms, .. } = self;
         if let Some(parent) = parent {
             progress.say("Copying the changes since the last backup");
             let check = Replay::checked(place, parent, Cut::At(parent.last), progress);
@@ -266,28 +285,15 @@ impl Backup {
     }
 }
 
-/// Tells the nodes, for their metrics. Those that miss it hear of the next backup.
-async fn report(nodes: Nodes, to_ms: u64) {
-    const TIMEOUT: Duration = Duration::from_secs(1);
-    let Ok(status) = nodes.status().await else { return };
-    let (nodes, path) = (&nodes, &format!("/backup/{}/reaches/{to_ms}", nodes.id()));
-    let mut reports = Vec::new();
-    for node in status.nodes().filter(|node| node.status.is_some()) {
-        reports.push(timeout(TIMEOUT, async move { nodes.link(node).await?.post(path, Bytes::new()).await }));
-    }
-    join_all(reports).await;
-}
-
 /// Appends the cluster's changes to a chain.
 pub(crate) struct Run {
     id: RunId,
     pub chain: Chain,
     /// How many heads it has sent.
     heads: u32,
-    /// The save that is under way, beside the reading. It gives its last moment.
-    upload: Option<JoinHandle<Result<u64>>>,
-    /// The last moment of the saves before that.
-    saved_ms: u64,
+    /// The save that is under way, beside the reading.
+    upload: Option<JoinHandle<Result<()>>>,
+    standing: watch::Sender<Standing>,
     next_save: Instant,
     place: Place,
     progress: Progress,
@@ -319,7 +325,7 @@ impl Run {
             chain,
             heads: 0,
             upload: None,
-            saved_ms: 0,
+            standing: backup.standing.clone(),
             next_save: Instant::now() + SAVE_EVERY,
             place,
             progress,
@@ -340,7 +346,7 @@ impl Run {
         let Self { id, chain, place, heads, .. } = self;
         Archive::check_label(place).await?;
         ensure!(!chain.is_closed(place).await?, Pruned);
-        place.note(&id.finishing(*heads)).await?;
+        finished::note(place, chain.cluster, (*id, *heads)).await?;
         ensure!(!chain.is_closed(place).await?, Pruned);
         Ok(())
     }
@@ -363,6 +369,9 @@ impl Run {
             self.progress.say(&format!("Waiting for shard {shard}: {reason}"));
         }
         self.delayed = self.reader.delays().keys().copied().collect();
+        self.standing.send_modify(|it| {
+            (it.read_ms, it.delays) = (self.reader.cursor_ms(), self.reader.delays().clone())
+        });
         if self.segment.len() >= SEGMENT_BYTES { self.end_segment().await } else { Ok(()) }
     }
 
@@ -392,6 +401,7 @@ impl Run {
         (self.chain.last, self.chain.cursor) = (last, self.cursor.0.to_string());
         self.heads += 1;
         let (id, number, chain, place) = (self.id, self.heads, self.chain.clone(), self.place.clone());
+        let standing = self.standing.clone();
         self.upload = Some(tokio::spawn(async move {
             let new = async {
                 segment.await?;
@@ -400,7 +410,9 @@ impl Run {
             let old = async {
                 if number > HEADS_KEPT { place.delete(&id.head(number - HEADS_KEPT)).await } else { Ok(()) }
             };
-            tokio::try_join!(new, old).map(|_| chain.span.to_ms)
+            tokio::try_join!(new, old)?;
+            standing.send_modify(|it| (it.saved_ms, it.lacks_base) = (chain.span.to_ms, false));
+            Ok(())
         }));
         Ok(())
     }
@@ -408,7 +420,7 @@ impl Run {
     /// Waits for the save that is under way.
     async fn settle(&mut self) -> Result<()> {
         if let Some(upload) = self.upload.take() {
-            self.saved_ms = upload.await??;
+            upload.await??;
         }
         Ok(())
     }

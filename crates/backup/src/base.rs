@@ -1,20 +1,28 @@
 //! Copying a base: every slot once, from a follower of whichever shard has it just then.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use skein_cluster::{ClusterStatus, NodeReport, Role};
 use skein_data::{SLOTS, ShardId};
 use skein_format::PieceFrame;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::archive::{Piece, RunId};
 use crate::nodes::{Nodes, Patience};
-use crate::place::Place;
+use crate::place::{Place, pack};
 use crate::progress::Progress;
 
-/// How many objects of one shard may be on their way to the place.
-const UPLOADS: usize = 4;
+/// How many objects of all shards are uploaded at once. More would not fill a link any better, and each would take longer on a narrow one.
+const UPLOADS: usize = 8;
+
+/// How many shards are copied at once, which bounds the memory.
+const SHARES: usize = 32;
+
+/// How many objects of one shard may wait for their upload. A whole piece fits, since a node gives up on one that is not taken.
+const WAITING: usize = 11;
 
 #[derive(Clone)]
 pub(crate) struct Copier {
@@ -27,11 +35,12 @@ pub(crate) struct Copier {
 }
 
 /// What has been copied of the slots that one shard had at the start.
-#[derive(Default)]
 struct Share {
     pieces: Vec<Piece>,
     bytes: u64,
     uploads: JoinSet<Result<()>>,
+    /// The turns to upload, which all shares have in common.
+    turns: Arc<Semaphore>,
     /// The objects of the attempt at the next piece.
     objects: u32,
     /// How many attempts have ended.
@@ -39,6 +48,10 @@ struct Share {
 }
 
 impl Share {
+    fn new(turns: Arc<Semaphore>) -> Self {
+        Self { pieces: Vec::new(), bytes: 0, uploads: JoinSet::new(), turns, objects: 0, attempt: 0 }
+    }
+
     async fn await_uploads(&mut self, until_left: usize) -> Result<()> {
         while self.uploads.len() > until_left {
             self.uploads.join_next().await.expect("there is one")??;
@@ -65,10 +78,12 @@ impl Copier {
     /// Returns the base's uncompressed size.
     pub async fn copy(&self) -> Result<u64> {
         let status = self.nodes.status().await?;
-        let shares = divide(|slot| owner(&status, slot));
-        let mut shares = JoinSet::from_iter(shares.map(|ranges| self.clone().copy_share(ranges)));
+        let (mut waiting, turns) = (divide(|slot| owner(&status, slot)), Arc::new(Semaphore::new(UPLOADS)));
+        let copy = |ranges| self.clone().copy_share(ranges, Share::new(turns.clone()));
+        let mut shares = JoinSet::from_iter(waiting.by_ref().take(SHARES).map(copy));
         let (mut pieces, mut bytes) = (Vec::new(), 0);
         while let Some(share) = shares.join_next().await {
+            shares.extend(waiting.next().map(copy));
             let share = share??;
             pieces.extend(share.pieces);
             bytes += share.bytes;
@@ -78,10 +93,11 @@ impl Copier {
         Ok(bytes)
     }
 
-    async fn copy_share(self, ranges: Vec<[u16; 2]>) -> Result<Share> {
-        let (mut share, mut node) = (Share::default(), None);
+    async fn copy_share(self, ranges: Vec<[u16; 2]>, mut share: Share) -> Result<Share> {
+        let mut node = None;
         for [mut first, last] in ranges {
             while first <= last {
+                share.await_uploads(2).await?;
                 let piece = self.copy_piece([first, last], &mut node, &mut share).await?;
                 first = piece.last + 1;
                 share.pieces.push(piece);
@@ -166,9 +182,15 @@ impl Copier {
             };
             share.bytes += rows.cost().bytes;
             self.progress.advance(rows.cost().bytes).await;
-            share.await_uploads(UPLOADS - 1).await?;
+            share.await_uploads(WAITING - 1).await?;
             let (place, name) = (self.place.clone(), self.run.rows(first, share.attempt, share.objects));
-            share.uploads.spawn(async move { place.put(&name, &rows).await });
+            let turns = share.turns.clone();
+            share.uploads.spawn(async move {
+                let encoded = postcard::to_stdvec(&rows)?;
+                drop(rows);
+                let (object, _turn) = (pack(&name, encoded).await?, turns.acquire().await?);
+                place.write(&name, object).await
+            });
             share.objects += 1;
         }
     }

@@ -9,20 +9,25 @@
 //!
 //! | Writing | Stored | Reading |
 //! | --- | --- | --- |
-//! | `backup`, `base` | `archive`, `place` | `replay`, `restore`, `export`, `upkeep` |
+//! | `backup`, `base`, `reporter` | `archive`, `finished`, `place` | `replay`, `restore`, `tokens`, `export`, `upkeep` |
 
 mod archive;
 mod backup;
 mod base;
 mod big_map;
 mod export;
+mod finished;
 mod nodes;
 mod openness;
 mod place;
 mod progress;
 mod replay;
+mod reporter;
 mod restore;
+mod run_id;
 mod s3;
+mod tokens;
+mod transport;
 mod upkeep;
 
 pub use crate::archive::Span;

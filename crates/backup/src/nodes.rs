@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
+use futures_util::future::join_all;
 use http_body_util::BodyExt;
 use hyper::Method;
 use hyper::body::Incoming;
@@ -85,6 +86,16 @@ impl Nodes {
         let connection =
             from(node, HttpConnection::open(&address, self.cluster.credentials.as_ref())).await?;
         Ok(Link { node: node.clone(), connection })
+    }
+
+    /// The answers of those nodes that give one at once.
+    pub async fn ask_all<T>(&self, ask: impl AsyncFn(Link) -> Result<T>) -> Result<Vec<T>> {
+        const TIMEOUT: Duration = Duration::from_secs(1);
+        let (status, ask, mut answers) = (self.status().await?, &ask, Vec::new());
+        for node in status.nodes().filter(|node| node.status.is_some()) {
+            answers.push(timeout(TIMEOUT, async move { ask(self.link(node).await?).await }));
+        }
+        Ok(join_all(answers).await.into_iter().flatten().flatten().collect())
     }
 
     /// Asks for a piece that begins with the first of `slots`, and has all changes up to the counter `resolved`. One that `yields`

@@ -25,11 +25,17 @@ const FIRST_MAGIC: &[u8] = b"skein backup 1";
 
 const COMPRESSION_LEVEL: i32 = 1;
 
+/// How many objects are read or deleted at once.
+pub(crate) const AT_ONCE: usize = 16;
+
 /// Where backups are kept. Clones are cheap.
 #[derive(Clone)]
 pub struct Place {
     name: Arc<str>,
     store: Arc<dyn ObjectStore>,
+    /// Its listings end after so many names, and do not say so.
+    #[cfg(test)]
+    listed: Option<usize>,
 }
 
 impl fmt::Display for Place {
@@ -40,6 +46,13 @@ impl fmt::Display for Place {
 
 fn checksum(name: &str, bytes: &[u8]) -> [u8; 16] {
     xxh3_128_with_seed(bytes, xxh3_64(name.as_bytes())).to_le_bytes()
+}
+
+/// The bytes of the object with this name.
+pub(crate) async fn pack(name: &str, encoded: Vec<u8>) -> Result<PutPayload> {
+    let mut body = spawn_blocking(move || zstd::bulk::compress(&encoded, COMPRESSION_LEVEL)).await??;
+    body.shrink_to_fit();
+    Ok(PutPayload::from_iter([[MAGIC, &checksum(name, &body)].concat(), body].map(Bytes::from)))
 }
 
 impl Place {
@@ -54,7 +67,12 @@ impl Place {
                 Ok(Arc::new(folder.with_fsync(true).with_automatic_cleanup(true)) as _)
             }
         };
-        Ok(Self { name: name.into(), store: open().with_context(|| format!("cannot open {name}"))? })
+        Ok(Self {
+            name: name.into(),
+            store: open().with_context(|| format!("cannot open {name}"))?,
+            #[cfg(test)]
+            listed: None,
+        })
     }
 
     /// The same, but it makes the folder if need be, for its owner alone.
@@ -68,7 +86,12 @@ impl Place {
 
     #[cfg(test)]
     pub(crate) fn in_memory() -> Self {
-        Self { name: "memory".into(), store: Arc::new(object_store::memory::InMemory::new()) }
+        Self { name: "memory".into(), store: Arc::new(object_store::memory::InMemory::new()), listed: None }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn listing_only(self, names: usize) -> Self {
+        Self { listed: Some(names), ..self }
     }
 
     /// Writes an object, atomically and durably.
@@ -77,10 +100,7 @@ impl Place {
     }
 
     pub(crate) async fn put_encoded(&self, name: &str, encoded: Vec<u8>) -> Result<()> {
-        let body = spawn_blocking(move || zstd::bulk::compress(&encoded, COMPRESSION_LEVEL)).await??;
-        let payload =
-            PutPayload::from_iter([[MAGIC, &checksum(name, &body)].concat(), body].map(Bytes::from));
-        self.write(name, payload).await
+        self.write(name, pack(name, encoded).await?).await
     }
 
     /// Writes an object whose name says everything. It has no bytes, so that a full disk can take it.
@@ -88,7 +108,8 @@ impl Place {
         self.write(name, PutPayload::new()).await
     }
 
-    async fn write(&self, name: &str, payload: PutPayload) -> Result<()> {
+    /// Writes what has been [packed](pack).
+    pub(crate) async fn write(&self, name: &str, payload: PutPayload) -> Result<()> {
         self.store.put(&name.into(), payload).await.with_context(|| format!("cannot write to {self}"))?;
         Ok(())
     }
@@ -139,11 +160,13 @@ impl Place {
         }
     }
 
-    /// The names of the objects and folders that are directly in `folder`.
+    /// The names of the objects and folders that are directly in `folder`. Some may be missing.
     pub(crate) async fn children(&self, folder: &str) -> Result<Vec<String>> {
         let listed = self.store.list_with_delimiter(Some(&folder.into())).await;
         let listed = listed.with_context(|| format!("cannot list {self}"))?;
         let paths = listed.objects.into_iter().map(|object| object.location).chain(listed.common_prefixes);
+        #[cfg(test)]
+        let paths = paths.take(self.listed.unwrap_or(usize::MAX));
         Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
     }
 

@@ -15,12 +15,14 @@ use skein_cluster::{ClusterStatus, NodeReport, RemoteCluster};
 use skein_data::{Control, Moment, RestoreStage, SLOTS, ShardId, Space, Write};
 use skein_format::PieceFrame;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
 use crate::archive::{Archive, Chain, Piece};
 use crate::nodes::{Link, Nodes, PATIENCE, Patience};
 use crate::place::Place;
 use crate::progress::Progress;
 use crate::replay::{Cut, Fills, Owners, Replay};
+use crate::tokens::cluster_time_ms;
 
 /// How many pieces are loaded at once for each shard, and in all.
 const LOADERS: (usize, usize) = (6, 96);
@@ -41,13 +43,15 @@ pub struct Restore {
     replay: Arc<Replay>,
     /// The moment as a Unix time.
     time_ms: u64,
+    /// The old cluster has stopped by then.
+    began: Instant,
     progress: Progress,
 }
 
 impl Restore {
     /// Reads the backup of a Unix time, or else the latest.
     pub async fn prepare(place: &Place, until_ms: Option<u64>, progress: Progress) -> Result<Self> {
-        let archive = Archive::load(place).await?;
+        let (began, archive) = (Instant::now(), Archive::load(place).await?);
         let chain = archive.choose(until_ms)?;
         if until_ms.is_none() && archive.unfinished.last() > archive.chains.keys().next_back() {
             progress
@@ -58,7 +62,12 @@ impl Restore {
             Replay::checked(place, chain, until_ms.map_or(Cut::At(chain.last), Cut::Until), &progress).await;
         let replay =
             replay.map_err(|error| anyhow!("{error:#}{}", archive.offers(|it| it.base() != chain.base())))?;
-        Ok(Self { time_ms: until_ms.unwrap_or(chain.span.to_ms), archive, until_ms, replay, progress })
+        if let Some(lead) = replay.clock_leads.excessive().map(humantime::format_duration) {
+            progress.say(&format!(
+                "A client's clock was {lead} ahead. Unless the old cluster has been stopped for that long, this client's lost tokens pass for new ones."
+            ));
+        }
+        Ok(Self { time_ms: until_ms.unwrap_or(chain.span.to_ms), began, archive, until_ms, replay, progress })
     }
 
     /// How long the cluster that was backed up kept tokens.
@@ -89,13 +98,24 @@ impl Restore {
         }
         let finish = async {
             target.load(&replay, self.progress.begin("Loading")).await?;
-            target.enter(RestoreStage::Restored(replay.moment), replay.token_floor_ms()).await
+            let floor_ms = self.await_clocks(&target.nodes, &replay).await?.max(replay.token_floor_ms());
+            target.enter(RestoreStage::Restored(replay.moment), floor_ms).await
         };
         tokio::select! {
             finished = finish => finished.context("the restore is unfinished, and the cluster serves nothing; run it again")?,
             () = target.wait_for(RestoreStage::Restored(replay.moment)) => {}
         }
         Ok(time_ms)
+    }
+
+    /// Returns a time that is later than the `SENT` of every [token that may have been lost](crate::tokens).
+    async fn await_clocks(&self, nodes: &Nodes, replay: &Replay) -> Result<u64> {
+        let lead = replay.clock_leads.awaited();
+        if (self.began + lead).duration_since(Instant::now()) > Duration::from_secs(1) {
+            self.progress.say(&format!("Waiting, because a client's clock was {} s ahead", lead.as_secs()));
+        }
+        sleep_until(self.began + lead).await;
+        cluster_time_ms(nodes).await
     }
 
     /// The backup may have grown since the restore began.

@@ -1,27 +1,18 @@
 //! Reaching a bucket of S3, or of any store with its API. No address is ever contacted but the endpoint that the user names.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use http_body_util::BodyExt;
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::{Client, connect};
-use hyper_util::rt::TokioExecutor;
-use object_store::aws::AmazonS3Builder;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
-    HttpService,
-};
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use object_store::{ObjectStore, RetryConfig};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::transport::Transport;
 
-/// For how long a request is repeated.
-const RETRY_FOR: Duration = Duration::from_secs(180);
+/// So many quick failures take about three minutes. A slow request is repeated for as long as its signature lasts.
+const RETRIES: (usize, Duration) = (30, Duration::from_secs(14 * 60));
 
 /// The library would otherwise assume Amazon's address, and ask the network for credentials. So both must be given.
 pub(crate) fn bucket(
@@ -44,10 +35,20 @@ pub(crate) fn bucket(
     let mut builder = AmazonS3Builder::new()
         .with_bucket_name(bucket)
         .with_http_connector(Transport::new()?)
-        .with_retry(RetryConfig { max_retries: 100, retry_timeout: RETRY_FOR, ..RetryConfig::default() })
+        .with_retry(RetryConfig {
+            max_retries: RETRIES.0,
+            retry_timeout: RETRIES.1,
+            ..RetryConfig::default()
+        })
         .with_endpoint(endpoint)
         .with_access_key_id(needed("AWS_ACCESS_KEY_ID")?)
         .with_secret_access_key(needed("AWS_SECRET_ACCESS_KEY")?);
+    // A bucket with Object Lock demands a checksum. This is how Amazon's own tools are told that a store cannot take one.
+    if !variable("AWS_REQUEST_CHECKSUM_CALCULATION")
+        .is_some_and(|it| it.eq_ignore_ascii_case("when_required"))
+    {
+        builder = builder.with_checksum_algorithm(Checksum::SHA256);
+    }
     if let Some(region) = variable("AWS_REGION").or(variable("AWS_DEFAULT_REGION")) {
         builder = builder.with_region(region);
     }
@@ -57,87 +58,68 @@ pub(crate) fn bucket(
     Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
 }
 
-/// The library's own transport would bring in a second HTTP client.
-#[derive(Clone, Debug)]
-struct Transport {
-    client: Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>,
-    /// Until then a failure is not retried, so that a wrong address shows at once.
-    has_answered: Arc<AtomicBool>,
-}
-
-impl Transport {
-    fn new() -> Result<Self> {
-        let mut roots = rustls::RootCertStore::empty();
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-        let tls = rustls::ClientConfig::builder_with_provider(skein_trust::provider());
-        let tls =
-            tls.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
-        let mut tcp = connect::HttpConnector::new();
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        let connector = HttpsConnectorBuilder::new()
-            .with_tls_config(tls)
-            .https_or_http()
-            .enable_http1()
-            .wrap_connector(tcp);
-        Ok(Self {
-            client: Client::builder(TokioExecutor::new()).build(connector),
-            has_answered: Arc::default(),
-        })
-    }
-
-    async fn exchange(&self, request: HttpRequest) -> Result<HttpResponse> {
-        let (head, body) = self.client.request(request).await?.into_parts();
-        self.has_answered.store(true, Relaxed);
-        let body = body.collect().await?.to_bytes();
-        // S3 answers an upload that stalls with a 400, which the library would take to be final.
-        let has_stalled =
-            head.status == 400 && String::from_utf8_lossy(&body).contains("<Code>RequestTimeout</Code>");
-        ensure!(!has_stalled, "the store has waited too long for the request");
-        Ok(HttpResponse::from_parts(head, body.into()))
-    }
-}
-
-impl HttpConnector for Transport {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.clone()))
-    }
-}
-
-#[async_trait::async_trait]
-impl HttpService for Transport {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let response = async { tokio::time::timeout(REQUEST_TIMEOUT, self.exchange(request)).await? }.await;
-        // Every request of a backup is safe to repeat, even if the first copy arrives last: see `archive`.
-        let kind =
-            if self.has_answered.load(Relaxed) { HttpErrorKind::Request } else { HttpErrorKind::Unknown };
-        response.map_err(|error| HttpError::new_boxed(kind, format!("{error:#}").into()))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader, Write};
+    use std::sync::mpsc::{Receiver, channel};
 
     use object_store::{ObjectStoreExt, PutPayload};
 
     use super::*;
 
-    #[tokio::test]
-    async fn an_upload_for_which_the_store_has_waited_too_long_is_repeated() -> Result<()> {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+    /// A bucket that gives these answers, and the heads of its requests.
+    fn answering(
+        answers: &'static [(u16, &str)],
+        checksums: &str,
+    ) -> Result<(Arc<dyn ObjectStore>, Receiver<String>)> {
+        let (listener, (heard, heads)) = (std::net::TcpListener::bind("127.0.0.1:0")?, channel());
         let endpoint = format!("http://{}", listener.local_addr()?);
         std::thread::spawn(move || {
-            for (status, body) in [(400, "<Error><Code>RequestTimeout</Code></Error>"), (200, "")] {
+            for (status, body) in answers {
                 let (mut client, length) = (listener.accept().unwrap().0, body.len());
-                BufReader::new(&client).lines().find(|line| line.as_ref().unwrap().is_empty());
+                _ = heard.send(
+                    BufReader::new(&client)
+                        .lines()
+                        .map(Result::unwrap)
+                        .take_while(|it| !it.is_empty())
+                        .collect(),
+                );
                 let headers = format!("ETag: 1\r\nConnection: close\r\nContent-Length: {length}");
                 write!(client, "HTTP/1.1 {status} -\r\n{headers}\r\n\r\n{body}").unwrap();
             }
         });
-        let store =
-            bucket("bucket", |name| Some(if name.contains("ENDPOINT") { &endpoint } else { "a" }.into()))?;
+        let variable = |name: &str| match name {
+            "AWS_REQUEST_CHECKSUM_CALCULATION" => checksums,
+            _ if name.contains("ENDPOINT") => &endpoint,
+            _ => "a",
+        };
+        Ok((bucket("bucket", |name| Some(variable(name).into()))?, heads))
+    }
+
+    #[tokio::test]
+    async fn an_upload_for_which_the_store_has_waited_too_long_is_repeated() -> Result<()> {
+        let (store, _) = answering(&[(400, "<Error><Code>RequestTimeout</Code></Error>"), (200, "")], "")?;
         store.put(&"name".into(), PutPayload::new()).await?;
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn an_upload_has_the_checksum_that_a_locked_bucket_demands_unless_that_is_turned_off() -> Result<()>
+    {
+        for (checksums, has_one) in [("", true), ("when_required", false)] {
+            let (store, heads) = answering(&[(200, "")], checksums)?;
+            store.put(&"name".into(), PutPayload::new()).await?;
+            assert_eq!(heads.recv()?.contains("x-amz-checksum-sha256: "), has_one);
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_listing_that_is_cut_and_cannot_be_continued_is_refused() -> Result<()> {
+        const CUT: &str =
+            "<ListBucketResult><IsTruncated>true</IsTruncated><NextMarker>a</NextMarker></ListBucketResult>";
+        let error = answering(&[(200, CUT)], "")?.0.list_with_delimiter(None).await.unwrap_err();
+        assert!(error.to_string().contains("ListObjectsV2"), "{error}");
         Ok(())
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use crate::archive::{AT_ONCE, Archive, Chain, RunId, Span};
-use crate::place::Place;
+use crate::archive::{Archive, Chain, RunId, Span};
+use crate::place::{AT_ONCE, Place};
 use crate::progress::{Progress, now_ms};
 use crate::replay::{Cut, Replay};
 
@@ -120,7 +120,7 @@ mod tests {
         place.put(&run.base(), &vec![piece]).await?;
         let last = Timestamp { counter: run.0, shard: 0 };
         place.put(&run.head(1), &Some(Chain { links: vec![(run, 0)], last, ..Chain::default() })).await?;
-        place.note(&run.finishing(1)).await
+        crate::finished::note(place, 0, (run, 1)).await
     }
 
     fn quiet() -> Progress {
@@ -144,6 +144,41 @@ mod tests {
             assert_eq!(place.prune(Duration::ZERO, &quiet()).await?.0, 2);
             place.verify(&quiet()).await?;
         }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn nothing_rests_on_a_listing_being_whole() -> Result<()> {
+        for names in 0..4 {
+            let (place, last) = (Place::in_memory().listing_only(names), RunId(5));
+            for run in 1..=last.0 {
+                write(&place, RunId(run), SLOTS - 1, &[]).await?;
+            }
+            // The last one has gone on following.
+            for head in 2..=200 {
+                let (links, counter) = (vec![(last, 0)], u64::from(head) + 9);
+                let chain = Chain { links, last: Timestamp { counter, shard: 0 }, ..Chain::default() };
+                place.put(&last.head(head), &Some(chain)).await?;
+            }
+            let latest = async || anyhow::Ok(Archive::load(&place).await?.choose(None)?.last.counter);
+            assert_eq!((latest().await?, place.verify(&quiet()).await?.len()), (209, 5));
+            place.note(&RunId(4).outdating(last)).await?;
+            assert_eq!(latest().await?, 4);
+            place.delete(&RunId(4).outdating(last)).await?;
+            assert_eq!(place.prune(Duration::ZERO, &quiet()).await?.0, 4);
+            assert_eq!((latest().await?, place.verify(&quiet()).await?.len()), (209, 1));
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn an_index_that_arrives_late_hides_no_backup() -> Result<()> {
+        let place = Place::in_memory();
+        write(&place, RunId(1), SLOTS - 1, &[]).await?;
+        let early: crate::finished::Index = place.get("index").await?;
+        write(&place, RunId(2), SLOTS - 1, &[]).await?;
+        place.put("index", &early).await?;
+        assert_eq!(Archive::load(&place).await?.choose(None)?.base(), RunId(2));
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use skein_data::{Control, Moment, Rows, RowsBuilder, SLOTS, ShardId};
+use skein_data::{Control, Rows, RowsBuilder, SLOTS, ShardId};
 
 use super::Replay;
 use super::rows::{PieceRows, SlotRow};
@@ -35,7 +35,7 @@ impl Owners {
 
 /// Each is one that a node accepts. Keys come no later than their pages.
 pub(crate) struct Fills {
-    moment: Moment,
+    replay: Arc<Replay>,
     owners: Owners,
     rows: PieceRows,
     batch: std::iter::Peekable<std::vec::IntoIter<SlotRow>>,
@@ -44,7 +44,7 @@ pub(crate) struct Fills {
 impl Fills {
     pub fn new(replay: Arc<Replay>, piece: Piece, owners: Owners) -> Self {
         let batch = Vec::new().into_iter().peekable();
-        Self { moment: replay.moment, owners, rows: PieceRows::new(replay, piece), batch }
+        Self { owners, rows: PieceRows::new(replay.clone(), piece), replay, batch }
     }
 
     /// The next fill and the size of its rows, or `None` at the end.
@@ -53,10 +53,11 @@ impl Fills {
         let (mut rows, last) = (RowsBuilder::default(), self.owners.end_of_range(first));
         while rows.bytes() < Rows::FILL_BYTES && self.next_slot().await?.is_some_and(|slot| slot <= last) {
             let (_, key, record) = self.batch.next().expect("it has a slot");
+            self.replay.clock_leads.note(&key, &record);
             rows.push(&key, Some(&record));
         }
         let bytes = rows.bytes() as u64;
-        let fill = Control::fill(self.owners.of(first), first..=last, self.moment, rows.finish());
+        let fill = Control::fill(self.owners.of(first), first..=last, self.replay.moment, rows.finish());
         ensure!(
             fill.is_sound_restore(),
             "the backup has a row that no cluster takes, in slot {first} or later"

@@ -24,6 +24,7 @@ use self::sorter::Sorter;
 use crate::archive::{Chain, Parts, Piece, is_reading};
 use crate::place::Place;
 use crate::progress::Progress;
+use crate::tokens::ClockLeads;
 
 /// How many segments are fetched and decoded ahead.
 const SEGMENTS_AHEAD: usize = 8;
@@ -35,6 +36,8 @@ const CHECKERS: usize = 8;
 pub(crate) struct Replay {
     pub moment: Moment,
     pub pieces: Vec<Piece>,
+    /// Complete once it has been [checked](Self::checked).
+    pub clock_leads: ClockLeads,
     place: Place,
     sorter: Sorter,
 }
@@ -72,6 +75,7 @@ impl Replay {
         Ok(Arc::new(Self {
             moment: Moment { run: chain.base().0, last: cutter.last() },
             pieces,
+            clock_leads: ClockLeads::at(if let Cut::Until(ms) = cut { ms } else { chain.span.to_ms }),
             place: place.clone(),
             sorter,
         }))

@@ -52,6 +52,7 @@ pub(super) fn routes() -> Router<Arc<Observer>> {
     Router::new()
         .route("/backup/{cluster}/piece/{first}/{last}/{resolved}", get(piece))
         .route("/backup/{cluster}/reaches/{unix_ms}", post(note_backup))
+        .route("/backup/{cluster}/time", get(time))
         .route("/restore/{cluster}", post(restore).layer(DefaultBodyLimit::max(MAX_STEP_BYTES)))
 }
 
@@ -169,8 +170,19 @@ fn send_piece(
 async fn note_backup(
     State(node): State<Arc<Observer>>,
     Path((cluster, unix_ms)): Path<(u64, u64)>,
+    RawQuery(query): RawQuery,
 ) -> Result<(), Failure> {
-    check_cluster(&node, cluster).map(|()| node.stats.backup_ms.store(unix_ms, Relaxed))
+    check_cluster(&node, cluster)?;
+    node.stats.backup_ms.store(unix_ms, Relaxed);
+    if let Some(is_following) = query.and_then(|query| query.strip_prefix("following=")?.parse().ok()) {
+        node.stats.is_backup_following.store(is_following, Relaxed);
+    }
+    Ok(())
+}
+
+/// Its wall clock, in Unix milliseconds.
+async fn time(State(node): State<Arc<Observer>>, Path(cluster): Path<u64>) -> Result<String, Failure> {
+    check_cluster(&node, cluster).map(|()| (crate::clock::unix_us() / 1_000).to_string())
 }
 
 /// Runs one step of a restore, and answers with the counter of its timestamp.

@@ -140,6 +140,9 @@ fn encode_readers(encoder: &mut DescriptorEncoder, node: &Observer) -> fmt::Resu
     let backup =
         encoder.encode_descriptor("skein_backup_timestamp_seconds", help, None, MetricType::Gauge)?;
     ConstGauge::new((node.stats.backup_ms.load(Relaxed) / 1_000) as i64).encode(backup)?;
+    let help = "1 from the start of `skein backup --follow` until it is stopped in order.";
+    let following = encoder.encode_descriptor("skein_backup_following", help, None, MetricType::Gauge)?;
+    ConstGauge::new(i64::from(node.stats.is_backup_following.load(Relaxed))).encode(following)?;
     let help = "How far a feed or a backup was behind when it last asked this node, and the time since.";
     let mut lags = encoder.encode_descriptor("skein_feed_lag_seconds", help, None, MetricType::Gauge)?;
     for (reader, lag_us) in

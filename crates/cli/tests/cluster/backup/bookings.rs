@@ -22,9 +22,9 @@ struct Rider<'a> {
 }
 
 impl Rider<'_> {
-    fn book(&mut self, number: usize) {
-        let Self { cluster, id, sent, connection } = self;
-        let booking = [
+    fn booking(&self, number: usize) -> [String; 7] {
+        let Self { id, sent, .. } = self;
+        [
             "MULTI".to_owned(),
             format!("ONCE token:{id}:{number} SENT {sent}"),
             format!("SET booking:{id}:{number} 1"),
@@ -32,7 +32,11 @@ impl Rider<'_> {
             format!("ADD points:{id} 1"),
             format!("RPUSH log:{} {id}:{number:050}", number % 3),
             "EXEC".to_owned(),
-        ];
+        ]
+    }
+
+    fn book(&mut self, number: usize) {
+        let (booking, Self { cluster, connection, .. }) = (self.booking(number), self);
         eventually("a booking", || {
             let open = || {
                 Connection::open(&cluster.node(fastrand::choice(cluster.ids()).unwrap()).client, TIMEOUT).ok()
@@ -116,16 +120,24 @@ pub(super) fn survive_faults(place: &Place, sizes: &[(&str, u16)]) {
     });
     assert_eq!(audit(cluster), counts());
     for (before, after, cluster) in &restored {
-        let found = audit(cluster);
+        let (found, now) = (audit(cluster), &unix_ms().to_string());
         assert!(
             (0..RIDERS).all(|id| (before[id]..=after[id] + 1).contains(&found[id])),
             "{before:?} {found:?} {after:?}"
         );
         thread::scope(|scope| {
             for (id, count) in found.into_iter().enumerate() {
-                let mut rider = Rider { cluster, id, sent, connection: None };
-                let numbers = (0..count).step_by(count / 20 + 1).chain(count.saturating_sub(10)..count + 10);
-                scope.spawn(move || numbers.for_each(|number| rider.book(number)));
+                let [mut old, mut new] =
+                    [sent, now].map(|sent| Rider { cluster, id, sent, connection: None });
+                let kept = (0..count).step_by(count / 20 + 1).chain(count.saturating_sub(10)..count);
+                scope.spawn(move || {
+                    kept.for_each(|number| old.book(number));
+                    for number in count..count + 10 {
+                        let reply = cluster.ask("s0a", &old.booking(number));
+                        assert!(reply.is_error("EXPIRED"), "{reply:?}");
+                        new.book(number);
+                    }
+                });
             }
         });
         assert_eq!(audit(cluster), found.map(|count| count + 10));

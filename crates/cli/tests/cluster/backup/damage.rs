@@ -19,17 +19,20 @@ fn any_file_that_is_changed_cut_lost_or_foreign_stops_a_restore_before_it_begins
         set_and_back_up(&cluster, key, &place, "");
         set_and_back_up(&other, key, &elsewhere, "");
     }
-    assert_eq!((place.files().len(), elsewhere.files().len()), (9, 9));
+    assert_eq!((place.files().len(), elsewhere.files().len()), (10, 10));
     for (file, foreign) in place.files().into_iter().zip(elsewhere.files()) {
         let sound = fs::read(&file).unwrap();
-        if is_in(&file, "finished") {
-            // It has no contents, and only shows the loss of others.
+        let is_index = file.ends_with("index");
+        if is_in(&file, "finished") || is_index {
+            // These only show the loss of others, and each stands in for the other.
             let verify = || succeeds(&mut place.command("verify-backup --from"));
             let said = verify();
             fs::remove_file(&file).unwrap();
             assert_eq!(verify().lines().nth(1), said.lines().nth(1));
-            fs::write(&file, sound).unwrap();
-            continue;
+            fs::write(&file, &sound).unwrap();
+            if !is_index {
+                continue;
+            }
         }
         let mut flipped = sound.clone();
         *flipped.last_mut().unwrap() ^= 1;
@@ -39,7 +42,10 @@ fn any_file_that_is_changed_cut_lost_or_foreign_stops_a_restore_before_it_begins
             Some(Vec::new()),
             fs::read(foreign).ok(),
             None,
-        ] {
+        ]
+        .into_iter()
+        .filter(|bytes| bytes.is_some() || !is_index)
+        {
             bytes.map_or_else(|| fs::remove_file(&file), |bytes| fs::write(&file, bytes)).unwrap();
             place.restores_nothing("", &place.name);
             fails_saying(&mut place.command("verify-backup --from"), &place.name);

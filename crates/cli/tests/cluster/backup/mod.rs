@@ -10,7 +10,9 @@ mod limits;
 mod memory;
 mod moments;
 mod s3;
+mod stalls;
 mod targets;
+mod tokens;
 
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};

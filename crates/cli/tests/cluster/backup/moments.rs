@@ -145,7 +145,8 @@ fn a_following_backup_restores_the_second_before_a_flush_and_outlasts_its_cluste
     let before = place.restore(1, &format!("--until {before_ms}"));
     assert_eq!(before.ask("s0a", &first), answer);
     assert_eq!(before.ask("s0a", &["MGET sold after"]), Reply::Array(vec![text(1), Reply::Null]));
-    before.ask("s0a", &second);
+    assert!(before.ask("s0a", &second).is_error("EXPIRED"));
+    before.ask("s0a", &charge("third"));
     assert_eq!(before.ask("s0a", &["GET sold"]), text(2));
 
     let latest = place.restore(1, "");

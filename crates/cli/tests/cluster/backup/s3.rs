@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 use std::{fs, thread};
 
-use skein_cluster::Ports;
+use skein_cluster::{Ports, Spec};
 
 use super::bookings::survive_faults;
 use super::moments::reach_ms;
@@ -177,4 +177,20 @@ fn a_following_backup_reads_on_during_a_slow_upload() {
         reach_ms(&place) >= written_ms
     });
     assert!(has_kept_up, "no save had all that was written during the one before");
+}
+
+#[test]
+fn all_shards_together_have_only_a_few_uploads_under_way() {
+    let (mut place, ports) = (Place::folder(), Ports::reserve(3).unwrap());
+    let Some(_server) = start_server(&mut place, &ports) else { return };
+    let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 10);
+    (0..10).for_each(|shard| {
+        assert_eq!(cluster.ask("s0a", &[format!("SET {} 1", cluster.key(shard, "seat"))]), ok())
+    });
+    let (mut backup, stalls) = stall_at("/rows/", place.backup(&cluster, ""), &ports);
+    let held = [(); 8].map(|()| stalls.recv_timeout(TIMEOUT).unwrap());
+    assert!(stalls.recv_timeout(Duration::from_secs(2)).is_err(), "a ninth upload has begun");
+    drop(held);
+    (8..10).for_each(|_| drop(stalls.recv_timeout(TIMEOUT).unwrap()));
+    assert!(backup.0.wait().unwrap().success());
 }

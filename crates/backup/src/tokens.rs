@@ -1,0 +1,57 @@
+//! The tokens that a restore cannot know.
+//!
+//! The lost cluster may have answered any token up to its end, which the backup does not know. So every token that the backup lacks is expired if it
+//! was sent before the new cluster opens. A client whose clock is ahead gives a later `SENT`, so the opening waits until that has passed too.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use skein_data::{Key, Record, Space};
+
+use crate::nodes::{Link, Nodes};
+use crate::progress::now_ms;
+
+/// One wrong clock must not hold up a recovery for longer.
+const MAX_WAIT: Duration = Duration::from_secs(60);
+
+/// How far clients' clocks were ahead, as far as the tokens of one moment show that. No token is dated before its `SENT`.
+#[derive(Default)]
+pub(crate) struct ClockLeads {
+    moment_ms: u64,
+    awaited_ms: AtomicU64,
+    excessive_ms: AtomicU64,
+}
+
+impl ClockLeads {
+    pub fn at(moment_ms: u64) -> Self {
+        Self { moment_ms, ..Self::default() }
+    }
+
+    pub fn note(&self, key: &Key, record: &Record) {
+        if let (Space::Token, Some(date_ms)) = (key.space, record.deadline_ms) {
+            let lead_ms = date_ms.saturating_sub(self.moment_ms);
+            let is_excessive = Duration::from_millis(lead_ms) > MAX_WAIT;
+            (if is_excessive { &self.excessive_ms } else { &self.awaited_ms }).fetch_max(lead_ms, Relaxed);
+        }
+    }
+
+    /// The greatest that a restore waits for.
+    pub fn awaited(&self) -> Duration {
+        Duration::from_millis(self.awaited_ms.load(Relaxed))
+    }
+
+    /// The greatest of the others.
+    pub fn excessive(&self) -> Option<Duration> {
+        Some(Duration::from_secs(self.excessive_ms.load(Relaxed) / 1_000)).filter(|lead| !lead.is_zero())
+    }
+}
+
+/// The median of the nodes' wall clocks. The floor under tokens never goes back, so no single machine may set it.
+pub(crate) async fn cluster_time_ms(nodes: &Nodes) -> Result<u64> {
+    let ask =
+        async |mut link: Link| Ok(link.get(&format!("/backup/{}/time", nodes.id())).await?.parse::<u64>()?);
+    let mut times = nodes.ask_all(ask).await?;
+    times.sort_unstable();
+    Ok(times.get(times.len() / 2).copied().unwrap_or_else(now_ms))
+}
