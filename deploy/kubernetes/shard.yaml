@@ -18,7 +18,8 @@ spec:
   serviceName: skein
   # No node of a new shard is ready before all three run.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # A rolling update ignores the disruption budget, and would delete a pod while another is down. So ./install evicts them.
+  updateStrategy: { type: OnDelete, rollingUpdate: null }
   selector:
     matchLabels: { app: skein, shard: "@SHARD@" }
   template:
@@ -29,6 +30,10 @@ spec:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: topology.kubernetes.io/zone
+              labelSelector:
+                matchLabels: { app: skein, shard: "@SHARD@" }
+            # Machines without a zone are not kept apart by that.
+            - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: { app: skein, shard: "@SHARD@" }
       automountServiceAccountToken: false

@@ -33,7 +33,9 @@ pub(crate) fn node(id: String, host: &str, first: u16, nth: usize) -> Result<Nod
 
 /// The first port after all those that `nodes` use on `host`, if they use any there.
 pub(crate) fn next_port<'a>(nodes: impl Iterator<Item = &'a NodeConfig>, host: &str) -> Option<u16> {
-    let in_use = nodes.flat_map(NodeConfig::addresses).filter(|(_, address)| address.host == host);
+    let in_use = nodes
+        .flat_map(NodeConfig::addresses)
+        .filter(|(_, address)| skein_config::is_same_host(&address.host, host));
     in_use.map(|(_, address)| address.port.saturating_add(1)).max()
 }
 

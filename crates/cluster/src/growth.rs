@@ -158,7 +158,10 @@ impl Growth {
 pub(crate) fn next_unreserved_port(dir: &Path, host: &str) -> Option<u16> {
     let note = std::fs::read_to_string(dir.join(NOTE)).ok()?;
     let reserved = note.lines().skip(1).filter_map(|line| line.parse::<Address>().ok());
-    reserved.filter(|address| address.host == host).map(|address| address.port.saturating_add(1)).max()
+    reserved
+        .filter(|address| skein_config::is_same_host(&address.host, host))
+        .map(|address| address.port.saturating_add(1))
+        .max()
 }
 
 /// Gives the config in `dir` the list of shards that `live` has, and returns it.

@@ -36,7 +36,9 @@ pub use replacement::{
     record_successors, retire_predecessors, successors_of,
 };
 pub use restart::{Restarted, RollingRestart};
-pub use skein_config::{Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone};
+pub use skein_config::{
+    Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone, is_same_host,
+};
 pub use skein_monitoring::{NodeStatus, Release};
 pub use skein_protocol::{LearnerState, MoveOrder, MoveReport, NodeId, Order, Role};
 pub use skein_trust::{Authority, Credentials, PasswordChange, durably};

@@ -41,6 +41,14 @@ impl Address {
     }
 }
 
+/// Whether two names or IP addresses are spellings of one. A name may end with the dot of the root.
+pub fn is_same_host(one: &str, other: &str) -> bool {
+    match (one.parse::<IpAddr>(), other.parse::<IpAddr>()) {
+        (Ok(one), Ok(other)) => one.to_canonical() == other.to_canonical(),
+        _ => one.trim_end_matches('.').eq_ignore_ascii_case(other.trim_end_matches('.')),
+    }
+}
+
 impl FromStr for Address {
     type Err = String;
 

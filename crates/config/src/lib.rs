@@ -39,7 +39,7 @@ use skein_data::{Level, SLOTS, ShardId, SlotMap};
 use skein_protocol::{Generation, NodeId, Order};
 use skein_trust::PeerIdentity;
 
-pub use address::Address;
+pub use address::{Address, is_same_host};
 pub use cluster_id::ClusterId;
 pub use origin::Origin;
 pub use replacement::{Assignment, ClaimRequest};

@@ -96,7 +96,7 @@ impl Deployment {
         self.skein(&format!("node --config prod/cluster.toml --keys prod/keys --id {id} --data {data}"))
     }
 
-    /// The command that follows `setting` in a unit, for this instance, with its folders moved into this deployment's.
+    /// The command that follows `setting` in a unit, for this instance, with its folders moved into this deployment's. A node keeps a seal only if that has a `run`.
     #[cfg(target_os = "linux")]
     pub fn unit_command(&self, unit: &str, setting: &str, instance: &str) -> Command {
         let unit = fs::read_to_string(self.path("prod").join(unit)).unwrap();
@@ -106,8 +106,11 @@ impl Deployment {
         {
             line = line.replace(real, self.path(own).to_str().unwrap());
         }
-        let line =
-            line.replace(&format!("/run/skein/{instance}"), "off").replace("/usr/local/bin/skein", SKEIN);
+        let line = match self.path("run").exists() {
+            true => line.replace("/run/skein/", self.path("run/skein/").to_str().unwrap()),
+            false => line.replace(&format!("/run/skein/{instance}/seals"), "off"),
+        };
+        let line = line.replace("/usr/local/bin/skein", SKEIN);
         let mut command = Command::new("sh");
         command.args(["-c", &format!("exec {line}")]).env("CREDENTIALS_DIRECTORY", self.path("credentials"));
         command

@@ -40,6 +40,8 @@ mod moves;
 mod operations;
 mod origins;
 mod outdated_folders;
+#[cfg(target_os = "linux")]
+mod packaging;
 mod pipelines;
 #[cfg(target_os = "linux")]
 mod power_cuts;

@@ -320,12 +320,6 @@ fn a_node_that_is_started_by_hand_has_a_seal_unasked() {
     assert_eq!(prod.ask("s0a", "GET seat"), text("ada"));
 
     fails_saying(prod.node("s0c", "s0c").args(["--seals", "/proc/self"]), "it is not on a tmpfs");
-    let unit = fs::read_to_string(prod.path("prod/skein@.service")).unwrap();
-    for words in
-        [" --seals /run/skein/%i ", "\nRuntimeDirectory=skein/%i\n", "\nRuntimeDirectoryPreserve=yes\n"]
-    {
-        assert!(unit.contains(words), "{words}");
-    }
 }
 
 #[test]

@@ -1,8 +1,6 @@
 //! The list of machines.
 
-use std::collections::HashSet;
-
-use skein_config::{Address, FolderId, Zone};
+use skein_config::{Address, FolderId, Zone, is_same_host};
 
 use super::list;
 use crate::Error;
@@ -19,7 +17,7 @@ pub struct Host {
 impl Host {
     /// Reads a file with lines of `HOST [ZONE]`.
     pub fn parse_list(file: &[u8]) -> Result<Vec<Self>, Error> {
-        let (mut hosts, mut names) = (Vec::<Self>::new(), HashSet::new());
+        let mut hosts = Vec::<Self>::new();
         for row in list::rows(file)? {
             let (name, zone) = match &row.words[..] {
                 [name] => (name, None),
@@ -31,7 +29,7 @@ impl Host {
             }
             let name = Self::parse_name(name)
                 .ok_or_else(|| row.mistake("write a host's name or IP address, without a user or a port"))?;
-            if !names.insert(name.clone()) {
+            if hosts.iter().any(|known| is_same_host(&known.name, &name)) {
                 return Err(
                     row.mistake("list each host once; ask for more shards to put several nodes on it")
                 );
@@ -46,7 +44,7 @@ impl Host {
         Ok(hosts)
     }
 
-    /// A host's name or IP address, spelled so that two ways to write one host compare as equal.
+    /// A host's name or IP address, in lower case and without brackets.
     pub fn parse_name(text: &str) -> Option<String> {
         let address = format!("{text}:1").parse::<Address>().or_else(|_| format!("[{text}]:1").parse());
         Some(address.ok()?.host.to_ascii_lowercase())
@@ -66,6 +64,8 @@ mod tests {
         for (text, advice) in [
             ("a\na", "once"),
             ("a\nA", "once"),
+            ("db1.x.com\ndb1.x.com.", "once"),
+            ("::1\n0:0::1", "once"),
             ("a x\nb z\u{fffd}rich", "UTF-8"),
             (&format!("a x\nb {}", FolderId(1)), "--founders"),
             ("a x\nb", "every host"),

@@ -29,8 +29,8 @@ impl Spare {
             let Host { name, zone } = &mut spare.host;
             let nodes = config.nodes().map(|(_, node)| (&node.client.host, &node.zone));
             let mut hosts = nodes.chain(spares.iter().map(|other| (&other.host.name, &other.host.zone)));
-            let known =
-                hosts.find_map(|(other, zone)| zone.as_ref().filter(|_| other.eq_ignore_ascii_case(name)));
+            let known = hosts
+                .find_map(|(other, zone)| zone.as_ref().filter(|_| skein_config::is_same_host(other, name)));
             match (known.filter(|_| !config.one_machine), &zone) {
                 (Some(known), Some(given)) if known != given => {
                     return Err(
@@ -101,7 +101,7 @@ impl Spare {
         let mut used = config.servers().flat_map(|(_, node)| node.addresses());
         (self.port.is_some() || !config.one_machine)
             && used.any(|(_, used)| {
-                used.host.eq_ignore_ascii_case(&host) && (port..=port + 3).contains(&used.port)
+                skein_config::is_same_host(&used.host, &host) && (port..=port + 3).contains(&used.port)
             })
     }
 
@@ -118,7 +118,8 @@ impl Spare {
             |zone: &Option<Zone>| peers().filter(|peer| zone.is_some() && peer.zone == *zone).count();
         let old_zone = &config.node(place).zone;
         let fits = |spare: &&Self| {
-            let shares_host = peers().any(|peer| peer.client.host.eq_ignore_ascii_case(&spare.host.name));
+            let shares_host =
+                peers().any(|peer| skein_config::is_same_host(&peer.client.host, &spare.host.name));
             !spare.is_used_in(config)
                 && (config.one_machine || !shares_host)
                 && peers_in(&spare.host.zone) <= peers_in(old_zone)

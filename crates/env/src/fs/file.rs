@@ -188,11 +188,10 @@ impl File {
         }
     }
 
-    /// Turns off the kernel's read-ahead for this file.
-    pub fn expect_random_reads(&self) -> io::Result<()> {
-        match &self.0 {
-            Handle::Os(file) => system::expect_random_reads(file),
-            Handle::Simulated(_) => Ok(()),
+    /// Advises the kernel not to read ahead in this file.
+    pub fn expect_random_reads(&self) {
+        if let Handle::Os(file) = &self.0 {
+            system::expect_random_reads(file);
         }
     }
 
@@ -276,8 +275,8 @@ mod system {
         Ok(retry_on_intr(|| fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes))?)
     }
 
-    pub fn expect_random_reads(file: &File) -> io::Result<()> {
-        Ok(fadvise(file, 0, None, Advice::Random)?)
+    pub fn expect_random_reads(file: &File) {
+        let _ = fadvise(file, 0, None, Advice::Random);
     }
 
     pub fn read_ahead(file: &File, bytes: usize, offset: u64) {
@@ -307,9 +306,7 @@ mod system {
         Err(io::ErrorKind::Unsupported.into())
     }
 
-    pub fn expect_random_reads(_: &File) -> io::Result<()> {
-        Ok(())
-    }
+    pub fn expect_random_reads(_: &File) {}
 
     pub fn read_ahead(_: &File, _bytes: usize, _offset: u64) {}
 

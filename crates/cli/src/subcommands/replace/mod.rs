@@ -262,7 +262,7 @@ fn begin(
     let host = &host.context("give the new server's name or IP address as --host, without a port")?;
     let mut peers = cluster.config.servers().filter(|(at, _)| at.shard == place.shard && *at != place);
     if let Some((_, peer)) =
-        peers.find(|(_, peer)| peer.client.host.eq_ignore_ascii_case(host) && !args.force)
+        peers.find(|(_, peer)| skein_cluster::is_same_host(&peer.client.host, host) && !args.force)
     {
         bail!("{host} has {} of the same shard, and one failure would take both; choose another", peer.id);
     }
@@ -297,7 +297,7 @@ fn begin(
 
 /// The zone of `host`, which is to take `place`. It is never guessed, or the config would hide a majority in one zone.
 fn zone_of(host: &str, args: &Args, config: &Config, place: NodeId) -> anyhow::Result<Option<Zone>> {
-    let is_there = |node: &&NodeConfig| node.client.host.eq_ignore_ascii_case(host);
+    let is_there = |node: &&NodeConfig| skein_cluster::is_same_host(&node.client.host, host);
     let others = config.servers().filter(|(at, _)| *at != place).map(|(_, node)| node);
     let known = others.filter(is_there).find_map(|node| node.zone.as_ref());
     if let Some((known, given)) = known.zip(args.zone.as_ref()) {
