@@ -33,6 +33,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A worker that had closed took a job that was pushed afterwards](closed-waiter-takes-a-later-job.md)
 - [An export that was cut between two lines was imported as if it were whole](cut-export-looks-whole.md)
 - [An import copied a Redis replica that had lost its master](import-copies-a-stale-replica.md)
+- [After a restore, `OUTCOME` said `ABORTED` for acknowledged bookings](restore-denies-acknowledged-bookings.md)
+- [A listing that was cut short restored an old backup](cut-listing-restores-an-old-backup.md)
 - [An import dropped or refused jobs that `XNACK` had released](import-mishandles-released-jobs.md)
 - [A large saved answer makes a backup unrestorable](large-saved-answer-stops-a-restore.md)
 - [A late upload undoes a finished backup](late-upload-undoes-a-backup.md)
@@ -217,7 +219,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A cluster port with two shares showed keys between them](heir-repeats-keys-between-its-shares.md)
 - [A node that has not heard of a removal omits that shard's keys on its cluster port](stale-heir-omits-a-removed-shards-share.md)
 - [Feeds and backups overlooked the forced recovery of a shard that got its first slots after their cursor](reader-overlooks-a-forced-target.md)
-- [A feed misses the target of a move whose source was rolled back](feed-misses-the-target-of-a-lost-move.md)
+- [A feed missed the target of a move whose source was rolled back](feed-misses-the-target-of-a-lost-move.md)
 - [After a rollback to copies made after its cursor, a feed showed halves of transactions](feed-shows-halves-after-a-rollback.md)
 - [A script's `KEYS` listed all shards at a cluster port](script-keys-ignores-the-cluster-port.md)
 - [`restore --until` could restore half a transaction from a backup of 0.2.0](until-halves-a-transaction-of-an-old-backup.md)
@@ -269,6 +271,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A shard stopped, or a replica never healed
 
+- [The systemd unit could not start a node](unit-cannot-start-its-node.md)
+- [A rolling update on Kubernetes could stop a shard](rolling-update-ignores-the-budget.md)
 - [A withdrawn spare could take no other place](withdrawn-spare-blocks-its-address.md)
 - [A note that could not be read passed for a missing one](unreadable-note-passes-for-none.md)
 - [`skein node --join` believed a replica that had missed a withdrawal](join-believes-a-withdrawn-claim.md)
@@ -476,6 +480,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
+- [A backup failed on a narrow link, and on a locked bucket](backup-fails-on-a-narrow-link.md)
 - [A node looked for the leader of a shard that it had never needed](gossip-link-starts-a-search.md)
 - [A saved cursor was rejected, and the first word of `force-apply` ignored](byte-order-marks.md)
 - [Two failed audits and three suspicions about moves, staged](suspicions-about-moves-staged.md)

@@ -1,45 +1,50 @@
-# A feed misses the target of a move whose source was rolled back
+# A feed missed the target of a move whose source was rolled back
 
-Status: open, but the feed now ends with an error. Found by the model that fixed [halves after a rollback](feed-shows-halves-after-a-rollback.md), which staged it on real processes. A model testing that fix found the halves that remain.
+Status: fixed, unless the whole target is down. Found by the model that fixed [halves after a rollback](feed-shows-halves-after-a-rollback.md), which staged it on real processes.
 
-## How it shows
+## How it showed
 
-After a cursor, slots move to a shard that had none. All folders of the source then go back to copies from between the cursor and the move. The feed from that cursor lacked all the target's writes for good, and showed halves of its transactions with other shards.
+After a cursor, slots moved to a shard that had none. All folders of the source then went back to copies from between the cursor and the move. The feed from that cursor lacked all the target's writes, and showed halves of its transactions with other shards.
 An incremental backup reads by the same merge.
 
 ## Cause
 
-A reader turns to a shard only at the flip that gives it slots, and finds that in the source's log. It reads no shard without slots, since one may be down, or record nothing.
+A reader turned to a shard only at the flip that gives it slots, and found that in the source's log. It asked no shard without slots, since one may be down, or record nothing.
 
-## What is fixed
+## Fix
 
-- **The feed ends.** A shard that hears of a flip which it has lost adopts it, by a control in its log. At level 3 that is recorded like the end of a restore, which no reader passes. Only a shard that has lost commits applies one.
-- **It ends sooner at some halves.** A shard without slots takes part only in moves, and in a `FLUSHALL` or a script's `KEYS`, which must name every active shard.
-  So a transaction that names a shard which is not read, and leaves out an active one, shows a lost flip. One from before the rollback that names the source lacks its receipt there.
+**A shard that is not read must show that it has changed nothing.** The merge passes no timestamp until each such **bystander** has resolved it. If one has got slots or changed a key by then, and no flip has come out, the feed ends just before that.
 
-The second rule first took only a shard with slots for active. That failed on real processes, where the source had given them all up by the time of the reading. It led to the first rule.
+- A bystander's log may have gaps, since it records nothing while nobody reads. Nodes skip those on request. A move makes its target record from before the flip, so no gap hides that.
+- A bystander that resolves nothing for 5 s is passed over, unless a node takes it for an owner. It is checked once it is back.
+- A transaction that names a bystander waits for it in any case. So no half comes out.
+- A removed shard's log is asked of its heirs.
+
+No stored format changes. A node of 0.3.0 answers a gap with its latest stretch, so during an upgrade it hides what lies between.
 
 ## What is left
 
-The adoption comes after the rollback. Up to it, the feed passes over the writes to the target alone. A following backup that starts from before the move can save those moments too.
+If the target is wholly down, the writes to it alone are passed over, and the feed ends when it returns or when the source adopts the flip. Only the target knows of those writes. Waiting for every empty shard would close that,
+but a shard is in the roster before its servers run, and would stop feeds and backups of a cluster that serves.
 
-It also shows halves. Until the adoption, the source serves the slots that it has kept, and records its part of new transactions. One that names every active shard passes for a `FLUSHALL`, and comes out without the target's part.
-After growing from one shard to two, that is every transaction of two shards. Runs showed 8 to 227 such lines, from up to about a second. With three replicas it took a cut between the shards until the source served: 8 of 8 runs with it, and 0 of 4 without. With one replica, 4 of 5 runs with copies from before `add-shard` showed it.
+## Attempts that failed
 
-None of these ways was built.
+The first fix had two rules. A source that hears of a flip which it has lost records its adoption, which no reader passes. That stays, but comes only after the rollback.
 
-| Way | Objection |
+The other, now deleted, ended the feed at a transaction that named an unread shard and left out an active one, since only a `FLUSHALL` or a script's `KEYS` names an empty shard. After growing from one shard to two, every transaction of two shards passed for those.
+Runs showed 8 to 227 halves, from up to about a second.
+
+| Way that was not built | Objection |
 | --- | --- |
-| Read all shards. | An empty shard would stall the feed, or end it with a gap. |
+| Read all shards alike. | An empty shard would stall the feed, or end it with a gap. Cursors would have to name it. |
 | End as soon as an adoption has been read, ahead of its turn. | A reader with a backlog has not read that far. |
-| Nodes tell readers the slots' epochs, and each one after the cursor must come out as a flip. | It is the most promising. But a reader must hear of the epoch before it passes it, and a forced recovery makes epochs without flips. |
-| A change says whether its transaction is of all shards. Any other that names an unread shard ends the feed. | It stops only halves, and not those of a transaction of all shards that also writes to the target. It changes the format. |
+| Nodes tell readers the slots' epochs, and each one after the cursor must come out as a flip. | A map has only the last epoch, so slots that have moved on hide the first. A forced recovery makes epochs without flips. |
+| A change says whether its transaction is of all shards. | It stops only halves, and not all of those. It changes the format. |
 
 ## Cost
 
-A cursor that is taken between a loss and its adoption is an error too. Nothing more is recorded in ordinary use.
+A reader polls the empty shards too, and they record. It starts with a request for each removed shard. It pauses for up to 5 s when an empty shard is added or goes down. None of that was timed.
 
 ## Test
 
-In `feed::rollbacks`, `the_feed_ends_once_a_source_hears_…` and `the_feed_ends_before_a_transaction_with_a_new_shard_…` show the two rules, and `the_feed_passes_over_no_write_…` is expected to fail.
-So is `a_write_to_every_shard_does_not_come_out_…` in `crates/changes/src/merge/tests.rs`, for the halves.
+`feed::rollbacks` on real processes, and `merge::lost_moves` in `skein-changes`. The simulator's reader hears bystanders in every seed, which finds false alarms, and the mutant is `TargetStaysABystander`. No seed rolls a shard back under a reader.

@@ -1,6 +1,6 @@
 # After a rollback to copies made after its cursor, a feed showed halves of transactions
 
-Status: fixed, except after [a lost move](feed-misses-the-target-of-a-lost-move.md). Found by a model testing the feed.
+Status: fixed. Found by a model testing the feed.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Backups read by the same merge. An incremental or following one added the half t
 
 Each change already names all shards of its transaction. Now a shard on which it changes nothing records a **receipt**, unless the whole transaction only reads.
 If a named shard has resolved the timestamp with neither, or has it for a transaction of other shards, the feed ends before that line. A backup takes a new base.
-That also covers a move whose source has gone back, if the target is being read. [If it is not](feed-misses-the-target-of-a-lost-move.md), another rule stops some of the halves.
+That also covers a move whose source has gone back, if the target is being read. [If it is not](feed-misses-the-target-of-a-lost-move.md), another rule ends the feed.
 
 Receipts are recorded once level 3 is active. A byte at the end of a frame's head says that all of the frame has them, and none is expected up to the end of a frame without it.
 The level alone would not tell: a node that restarts at level 3 records old blocks again, while another shard still has its old frames for them.
@@ -42,7 +42,7 @@ That gap closed when [levels 1 and 2 were retired](../retiring-levels.md). An ol
 - The cluster itself keeps the half, and so does the new base. See [lost commits](../../docs/disasters.md#lost-commits).
 - Nothing is checked in what was recorded before level 3.
 - A transaction of which only the token is left ends no feed, and shows in none.
-- If no transaction is torn, there is no error. The feed then has the history that the cluster has kept, except after such a move.
+- If no transaction is torn, there is no error. The feed then has the history that the cluster has kept.
 
 ## Cost
 

@@ -21,7 +21,7 @@ pub use skein_format::{Edge, OriginTag, Stretch};
 pub use self::cursor::{BadCursor, Cursor};
 pub use self::frame::{Frame, Head, Want};
 pub use self::lineage::Lineage;
-pub use self::merge::{Commit, Merge, NewOrigin, Reach};
+pub use self::merge::{Commit, Merge, NewOrigin, Reach, Sign};
 
 /// A replica's answer ends with the frame that takes it to this size.
 pub const ENOUGH_BYTES: u64 = 1 << 20;

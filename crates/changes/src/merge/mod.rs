@@ -9,9 +9,11 @@
 //!    have a later timestamp in a block than was seen there.
 //! 5. A cursor knows nothing of copies that were made after it. So each shard of a transaction must have recorded that, if only by a
 //!    [receipt](Change::receipt). Receipts do not come out, and have no say in which shards are read.
-//! 6. A shard without slots takes part only in moves, and in transactions of all shards. One that is not read, and takes part in another, has
-//!    slots by a flip that their former owner has lost. That owner also [records](Change::restores) when it hears of the flip, but only later.
+//! 6. A shard that is not read must have changed nothing. Otherwise it has slots by a flip that their former owner has lost: see [`bystanders`].
 
+mod bystanders;
+#[cfg(test)]
+mod lost_moves;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +24,8 @@ use skein_data::{Change, Edit, ShardId, Timestamp};
 use skein_format::{Edge, Index, Position, Stretch};
 use smallvec::SmallVec;
 
+use self::bystanders::Bystanders;
+pub use self::bystanders::Sign;
 use crate::cursor::Scope;
 use crate::lineage::Resolver;
 use crate::{Cursor, Frame, Lineage, Want};
@@ -79,6 +83,9 @@ pub struct Reach {
 pub struct Merge {
     cursor: Cursor,
     shards: BTreeMap<ShardId, Shard>,
+    bystanders: Bystanders,
+    /// The counter of the cursor that it began with.
+    start: u64,
     /// The shards' origins have been found to be the cursor's.
     is_verified: bool,
     /// The cursor is a transaction's, which no frame has had yet.
@@ -222,7 +229,18 @@ impl Merge {
         };
         let shards = cursor.shards().enumerate().map(|(at, id)| (id, shard(at, id))).collect();
         let lacks_own = cursor.timestamp != Cursor::end_of(cursor.timestamp.counter);
-        Self { cursor, shards, is_verified: false, lacks_own, is_rescoped: false, latest: 0, room_bytes }
+        let (bystanders, start) = (Bystanders::default(), cursor.timestamp.counter);
+        Self {
+            cursor,
+            shards,
+            bystanders,
+            start,
+            is_verified: false,
+            lacks_own,
+            is_rescoped: false,
+            latest: 0,
+            room_bytes,
+        }
     }
 
     /// The place up to which everything has come out.
@@ -237,11 +255,42 @@ impl Merge {
 
     /// The shards whose frames it has room for, and what it lacks of each.
     pub fn wants(&self) -> impl Iterator<Item = (ShardId, Want)> {
-        let slowest = self.shards.values().map(|shard| shard.want.above).min();
+        let slowest = self.resolved();
         let has_room = move |shard: &Shard| {
-            Some(shard.want.above) == slowest || shard.pending_bytes <= self.room_bytes / READ_AHEAD_SHARE
+            shard.want.above == slowest || shard.pending_bytes <= self.room_bytes / READ_AHEAD_SHARE
         };
         self.shards.iter().filter(move |(_, shard)| has_room(shard)).map(|(&id, shard)| (id, shard.want))
+    }
+
+    /// The counter that all the shards which it reads have resolved.
+    pub fn read_to(&self) -> u64 {
+        self.shards.values().map(|shard| shard.want.above).min().unwrap_or(0)
+    }
+
+    fn resolved(&self) -> u64 {
+        self.read_to().min(self.bystanders.limit())
+    }
+
+    /// Tells it that the cluster has had these shards.
+    pub fn know(&mut self, ids: impl IntoIterator<Item = ShardId>) {
+        ids.into_iter()
+            .filter(|id| !self.shards.contains_key(id))
+            .for_each(|id| self.bystanders.watch(id, self.start));
+    }
+
+    /// The shards that it does not read, but needs [signs](Self::hear) of, and what it lacks of each.
+    pub fn bystanders(&self) -> impl Iterator<Item = (ShardId, Want)> {
+        self.bystanders.wants()
+    }
+
+    /// Whether it goes no further than this one of them.
+    pub fn awaits(&self, bystander: ShardId) -> bool {
+        self.bystanders.awaits(bystander)
+    }
+
+    /// Takes in a sign of one of them.
+    pub fn hear(&mut self, bystander: ShardId, sign: Sign) {
+        self.bystanders.hear(bystander, sign);
     }
 
     /// The last stretch that each shard has sent, if any.
@@ -326,11 +375,14 @@ impl Merge {
         if !self.update_scope()? {
             return Ok(None);
         }
-        let resolved = Cursor::end_of(self.shards.values().map(|shard| shard.want.above).min().unwrap_or(0));
+        let resolved = Cursor::end_of(self.resolved());
         if self.lacks_own && resolved > self.cursor.timestamp {
             return Err(NewOrigin);
         }
         let Some(timestamp) = self.next_change(resolved) else {
+            if self.bystanders.have_changed_by(resolved) {
+                return Err(NewOrigin);
+            }
             self.pass(resolved.counter);
             return Ok(None);
         };
@@ -342,13 +394,18 @@ impl Merge {
             first.flip.map(|flip| flip.to).filter(|target| !self.shards.contains_key(target))
         {
             self.shards.insert(target, Shard::new(timestamp.counter - 1, timestamp));
+            self.bystanders.remove(target);
             // The target need not have recorded anything before the flip.
             self.pass(timestamp.counter - 1);
             self.is_rescoped = true;
             return Ok(None);
         }
-        if self.changes_at(timestamp).any(|change| self.is_torn(change) || self.shows_lost_flip(change)) {
+        if self.bystanders.have_changed_by(timestamp) || self.changes_at(timestamp).any(|it| self.is_torn(it))
+        {
             return Err(NewOrigin);
+        }
+        if self.needs_bystanders(timestamp) {
+            return Ok(None);
         }
         let taken = self.shards.iter_mut().filter_map(|(&id, shard)| Some((id, shard.take(timestamp)?)));
         let parts = SmallVec::<[_; 1]>::from_iter(taken.filter(|(_, change)| !change.is_receipt()));
@@ -393,14 +450,13 @@ impl Merge {
             && shards.any(|shard| shard.has_lost(change))
     }
 
-    /// Whether its transaction names a shard that is not read, although it leaves out one that is not being removed.
-    fn shows_lost_flip(&self, change: &Change) -> bool {
-        let named = || change.shards().into_iter().flatten();
-        let is_active =
-            |shard: &Shard| shard.last.is_some_and(|last| last.has_slots) || shard.last_change().is_some();
-        !change.edits.is_empty()
-            && named().any(|id| !self.shards.contains_key(&id))
-            && self.shards.iter().any(|(&other, shard)| named().all(|id| id != other) && is_active(shard))
+    /// Whether the transaction names a shard that is not read, and has yet to show that it has no part in it.
+    fn needs_bystanders(&mut self, timestamp: Timestamp) -> bool {
+        let effective = self.changes_at(timestamp).find(|change| change.flushes || !change.edits.is_empty());
+        let named = effective.and_then(Change::shards).into_iter().flatten();
+        let unread = Vec::from_iter(named.filter(|id| !self.shards.contains_key(id)));
+        self.know(unread.iter().copied());
+        unread.into_iter().filter(|&id| self.bystanders.hold_for(id, timestamp.counter)).count() > 0
     }
 
     /// Moves the cursor past all timestamps with this counter, unless it is there already.
@@ -424,8 +480,8 @@ impl Merge {
             self.is_verified = true;
         }
         let position = self.cursor.timestamp;
-        if self.shards.values().any(|shard| shard.is_spent(position)) {
-            self.shards.retain(|_, shard| !shard.is_spent(position));
+        for (id, _) in self.shards.extract_if(.., |_, shard| shard.is_spent(position)) {
+            self.bystanders.watch(id, position.counter);
             self.is_rescoped = true;
         }
         if self.is_rescoped {

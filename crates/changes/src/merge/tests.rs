@@ -45,23 +45,6 @@ fn a_transaction_comes_out_only_if_each_of_its_shards_has_recorded_it() {
 }
 
 #[test]
-fn a_shard_that_is_not_read_may_take_part_only_in_a_transaction_of_all_shards() {
-    let receipt = Change::receipt(TIMESTAMP, &[0, 1, 2]);
-    assert_eq!(read(write(&[0, 1, 2]), [frame(1, 9, Some(receipt), false)]), Ok(vec![0]));
-    assert_eq!(read(write(&[0, 2]), [frame(1, 9, None, false)]), Err(NewOrigin));
-}
-
-/// Shard 1 has lost its move to shard 2, and goes on serving its other slots. Nothing in a change tells this write from a transaction of all shards.
-/// See `journal/bugs/feed-misses-the-target-of-a-lost-move.md`.
-#[test]
-#[should_panic(expected = "it came out without the target's part")]
-fn a_write_to_every_shard_does_not_come_out_without_the_target_of_a_lost_move() {
-    let part = || write(&[0, 1, 2]);
-    let shards = read(part(), [frame(1, 9, Some(part()), false)]);
-    assert_ne!(shards, Ok(vec![0, 1]), "it came out without the target's part");
-}
-
-#[test]
 fn no_receipt_is_expected_in_a_frame_from_before_level_3() {
     let old_up_to = |counter| read(write(&[0, 1]), [frame(1, counter, None, true), frame(2, 9, None, false)]);
     assert_eq!([4, 5].map(old_up_to), [Err(NewOrigin), Ok(vec![0])]);

@@ -31,6 +31,7 @@ mod reader;
 mod replicas;
 mod request;
 mod source;
+mod watcher;
 
 pub use skein_changes::{BadCursor, Commit, Cursor};
 pub use skein_data::{Edit, EditOp};

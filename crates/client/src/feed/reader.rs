@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::{Method, StatusCode};
-use skein_changes::{Commit, Cursor, ENOUGH_BYTES, Frame, Lineage, Merge, Reach, Stretch, Want};
+use skein_changes::{Commit, Cursor, ENOUGH_BYTES, Frame, Lineage, Merge, Reach, Sign, Stretch, Want};
 use skein_data::{ShardId, ShardTime};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -15,17 +15,12 @@ use tokio::time::Instant;
 use super::dating::Dating;
 use super::error::FeedError;
 use super::nodes::{LOST_AFTER, Nodes};
-use super::replicas::Replicas;
+use super::replicas::{POLL_EVERY, Replicas, STALLED_AFTER};
 use super::request::Miss;
-
-/// How often a replica is asked, unless it has more than one answer holds.
-const POLL_EVERY: Duration = Duration::from_millis(20);
+use super::watcher::Watcher;
 
 /// [`Reader::next`] returns this soon even without news.
 const BATCH_EVERY: Duration = Duration::from_millis(400);
-
-/// Asking makes a shard tick, so a replica whose log stands still for this long is cut off, stuck or without a leader.
-const STALLED_AFTER: Duration = Duration::from_millis(1_200);
 
 /// If most replicas lack some changes, the others get this long to come back.
 const GAP_AFTER: Duration = Duration::from_secs(30);
@@ -51,13 +46,21 @@ pub struct Reader {
     merge: Merge,
     /// Each shard's poller, unless it is at work.
     pollers: BTreeMap<ShardId, Option<Poller>>,
-    polls: JoinSet<(Poller, Answer, Result<(), FeedError>)>,
+    /// The same for the shards without slots.
+    watchers: BTreeMap<ShardId, Option<Watcher>>,
+    polls: JoinSet<Polled>,
     delays: BTreeMap<ShardId, String>,
     times: BTreeMap<ShardId, ShardTime>,
     dating: Dating,
     cursor_ms: u64,
     /// It comes after the transactions that are complete without it.
     failure: Option<FeedError>,
+}
+
+#[derive(Debug)]
+enum Polled {
+    Shard(Poller, Answer, Result<(), FeedError>),
+    Bystander(Watcher, Result<Vec<Sign>, FeedError>),
 }
 
 #[derive(Debug)]
@@ -74,8 +77,19 @@ impl Reader {
     pub(super) fn new(nodes: Arc<Nodes>, name: Arc<str>, cursor: Cursor) -> Self {
         let failure = (cursor.cluster() != nodes.directory().cluster).then_some(FeedError::OtherCluster);
         let shared = Arc::new(Shared { nodes, name, position: 0.into(), latest: 0.into() });
-        let (pollers, polls, delays, times, dating, cursor_ms) = Default::default();
-        Self { shared, merge: Merge::new(cursor), pollers, polls, delays, times, dating, cursor_ms, failure }
+        let (pollers, watchers, polls, delays, times, dating, cursor_ms) = Default::default();
+        Self {
+            shared,
+            merge: Merge::new(cursor),
+            pollers,
+            watchers,
+            polls,
+            delays,
+            times,
+            dating,
+            cursor_ms,
+            failure,
+        }
     }
 
     /// The next transactions, or none if half a second has passed. Nothing is lost if the call is dropped. An error is final.
@@ -125,19 +139,59 @@ impl Reader {
                 self.polls.spawn(async move {
                     let mut answer = Answer::default();
                     let result = poller.poll(want, reach, &mut answer).await;
-                    (poller, answer, result)
+                    Polled::Shard(poller, answer, result)
+                });
+            }
+        }
+        let Shared { nodes, name, position, .. } = &*self.shared;
+        self.merge.know(0..nodes.directory().shards);
+        // If one is a bystander again some day, its silence counts from then.
+        self.watchers
+            .retain(|&shard, idle| idle.is_none() || self.merge.bystanders().any(|(it, _)| it == shard));
+        let counters = [self.merge.latest().max(self.merge.read_to()), position.load(Relaxed)];
+        for (shard, want) in self.merge.bystanders() {
+            let new = || Some(Watcher::new(nodes.clone(), name.clone(), shard));
+            if let Some(mut watcher) = self.watchers.entry(shard).or_insert_with(new).take() {
+                self.polls.spawn(async move {
+                    let signs = watcher.poll(want, counters).await;
+                    Polled::Bystander(watcher, signs)
                 });
             }
         }
     }
 
-    fn take_in(
+    fn take_in(&mut self, polled: Polled, commits: &mut Vec<Commit>) -> Result<(), FeedError> {
+        let result = match polled {
+            Polled::Shard(poller, answer, result) => {
+                let is_wanted = self.merge.wants().any(|(wanted, _)| wanted == poller.replicas.shard);
+                self.take_answer(poller, answer, is_wanted)?;
+                if is_wanted { result } else { Ok(()) }
+            }
+            Polled::Bystander(watcher, signs) => signs.map(|signs| self.take_signs(watcher, signs)),
+        };
+        while let Some(commit) = self.merge.pop()? {
+            commits.push(commit);
+        }
+        result
+    }
+
+    fn take_signs(&mut self, watcher: Watcher, signs: Vec<Sign>) {
+        let shard = watcher.replicas.shard;
+        signs.into_iter().for_each(|sign| self.merge.hear(shard, sign));
+        match watcher.delay().filter(|_| self.merge.awaits(shard)) {
+            Some(reason) => self.delays.insert(shard, reason.clone()),
+            None => self.delays.remove(&shard),
+        };
+        self.watchers.insert(shard, Some(watcher));
+    }
+
+    fn take_answer(
         &mut self,
-        (poller, Answer { lineage, frames }, result): (Poller, Answer, Result<(), FeedError>),
-        commits: &mut Vec<Commit>,
+        poller: Poller,
+        Answer { lineage, frames }: Answer,
+        is_wanted: bool,
     ) -> Result<(), FeedError> {
         let shard = poller.replicas.shard;
-        let is_wanted = self.merge.wants().any(|(wanted, _)| wanted == shard);
         match poller
             .trouble
             .as_ref()
@@ -158,10 +212,7 @@ impl Reader {
             self.dating.add(shard, stretch, self.merge.latest());
         }
         self.shared.latest.store(self.merge.latest(), Relaxed);
-        while let Some(commit) = self.merge.pop()? {
-            commits.push(commit);
-        }
-        if is_wanted { result } else { Ok(()) }
+        Ok(())
     }
 }
 

@@ -12,6 +12,12 @@ use super::nodes::Nodes;
 use super::request::{Miss, call};
 use crate::HttpConnection;
 
+/// How often a replica is asked, unless it has more than one answer holds.
+pub(super) const POLL_EVERY: Duration = Duration::from_millis(20);
+
+/// Asking makes a shard tick, so a replica whose log stands still for this long is cut off, stuck or without a leader.
+pub(super) const STALLED_AFTER: Duration = Duration::from_millis(1_200);
+
 /// How long a replica gets to answer at first. That doubles whenever all have failed, since a link may just be slow.
 const PATIENCE: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: usize = 4;

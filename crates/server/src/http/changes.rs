@@ -199,15 +199,19 @@ async fn mark(
     Ok(encoded(&counter))
 }
 
-/// The frames from before its own log that a successor has been given, if they have what is wanted.
-fn read_earlier(own: &ChangeLog, shard: ShardId, want: Want) -> Option<Vec<u8>> {
-    let earlier = own.inherited(shard)?;
-    let is_same_history = earlier.reached()?.origin == own.reached()?.origin;
-    earlier.read(want).ok().filter(|frames| is_same_history && !frames.is_empty())
+/// The wanted frames from its own log, or from the earlier one that a successor has been given. If it `skips` gaps, those after the next.
+fn frames_of(own: &ChangeLog, shard: ShardId, want: Want, skips: bool) -> Option<Vec<u8>> {
+    let earlier = |read: fn(&ChangeLog, Want) -> Result<Vec<u8>, _>| {
+        let earlier = own.inherited(shard)?;
+        let is_same_history = earlier.reached()?.origin == own.reached()?.origin;
+        read(&earlier, want).ok().filter(|frames| is_same_history && !frames.is_empty())
+    };
+    let later = || earlier(ChangeLog::read_beyond_gap).or_else(|| own.read_beyond_gap(want).ok());
+    own.read(want).ok().or_else(|| earlier(ChangeLog::read)).or_else(|| skips.then(later)?)
 }
 
 /// Answers at once. Without news, or with a gap, it sends a frame of no blocks, which still shows the shard's origin. If the query is the
-/// number of a block, the lineage since that comes first.
+/// number of a block, the lineage since that comes first. With `?skips` it goes on after a gap.
 async fn read(
     RawQuery(query): RawQuery,
     State(node): State<Arc<Observer>>,
@@ -233,13 +237,10 @@ async fn read(
         post_tick(&node, at_least, 0);
     }
     let no_blocks = || reached.map(|last| Head::encode(Stretch { from: last.to, ..last }, &[]));
-    let want = Want { above, after };
+    let (want, skips) = (Want { above, after }, query.as_deref() == Some("skips"));
     let frames = match reached {
         Some(last) if want.is_past(last.to) => Some(Vec::new()),
-        _ => spawn_blocking(move || log.read(want).ok().or_else(|| read_earlier(&log, shard, want)))
-            .await
-            .ok()
-            .flatten(),
+        _ => spawn_blocking(move || frames_of(&log, shard, want, skips)).await.ok().flatten(),
     };
     let status = if frames.is_some() { StatusCode::OK } else { StatusCode::GONE };
     let body = frames.filter(|frames| !frames.is_empty()).or_else(no_blocks);

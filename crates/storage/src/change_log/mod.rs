@@ -314,6 +314,13 @@ impl ChangeLog {
         self.frames(number, start, end)
     }
 
+    /// The frames that follow the gap which [`read`](Self::read) has met.
+    pub fn read_beyond_gap(&self, want: Want) -> Result<Vec<u8>, Gap> {
+        let starts = Vec::from_iter(self.state.lock().segments.iter().map(|segment| segment.first.from));
+        let after = starts.into_iter().filter(|&start| !want.is_past(start)).map(|start| start.index).min();
+        self.read(Want { after: after.ok_or(Gap)?, ..want })
+    }
+
     /// A file's frames from the offset `start` up to `end`, whether or not they have been written.
     fn frames(&self, number: u64, start: u64, end: u64) -> Result<Vec<u8>, Gap> {
         let state = self.state.lock();

@@ -84,10 +84,39 @@ fn the_feed_ends_once_a_source_hears_of_a_move_to_a_new_shard_that_it_has_lost()
     fails_saying(&mut from(&cluster, &cursor), "rolled back");
 }
 
-/// See `journal/bugs/feed-misses-the-target-of-a-lost-move.md`.
 #[test]
-#[should_panic(expected = "the feed should have ended")]
 fn the_feed_passes_over_no_write_to_a_new_shard_whose_source_has_lost_the_move() {
     let (cluster, cursor) = lose_a_move_to_a_new_shard(|cluster, [_, wallet]| overwrite(cluster, wallet));
     until_it_fails(&cluster, &cursor, &[]);
+}
+
+#[test]
+fn the_feed_shows_no_half_of_a_transaction_of_all_shards_after_a_lost_move() {
+    let mut cluster = Cluster::start(2);
+    let (cursor, [seat, wallet]) =
+        (Lines::start(&cluster).stop(), [0, 1].map(|shard| cluster.key(shard, "n")));
+    cluster.resize("add-shard");
+    // The new shard has slots only for a while, and the shard that is not rolled back gets them.
+    cluster.roll_back_some_after(&SECOND, || {
+        cluster.move_slots("8192-16383", 2);
+        cluster.ask("s0a", &["MULTI", "FLUSHALL", &format!("MSET {seat} moved {wallet} moved"), "EXEC"]);
+        cluster.move_slots("8192-16383", 0);
+    });
+    until_it_fails(&cluster, &cursor, &[]);
+}
+
+#[test]
+fn the_feed_goes_on_while_a_shard_without_slots_is_down_and_follows_it_afterwards() {
+    const ADDED: [&str; 3] = ["s1a", "s1b", "s1c"];
+    let mut cluster = Cluster::start(1);
+    let mut feed = Lines::start(&cluster);
+    cluster.resize("add-shard");
+    ADDED.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    overwrite(&cluster, "seat");
+    assert_eq!(feed.transaction(), json!([set("seat", "last")]));
+    ADDED.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.wait_until(ClusterStatus::is_healthy);
+    cluster.move_slots("0-16383", 1);
+    overwrite(&cluster, "wallet");
+    assert_eq!(feed.transaction(), json!([set("wallet", "last")]));
 }

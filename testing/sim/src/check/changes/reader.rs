@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skein_changes::{Cursor, Frame, Merge, Want};
+use skein_changes::{Cursor, Frame, Merge, Sign, Want};
 use skein_data::{Change, Roster, ShardId, Timestamp};
 use skein_protocol::{Index, Stretch};
 
@@ -25,11 +25,21 @@ impl Log {
             Vec::from_iter(self.stretches.iter().filter(|it| want.is_past(it.from) && !want.is_past(it.to)));
         let last = self.stretches.iter().max_by_key(|it| (it.to.index, it.resolved))?;
         let stretch = if next.is_empty() { Stretch { from: last.to, ..*last } } else { *rng.pick(&next) };
+        Some(self.frame_of(stretch))
+    }
+
+    /// What a reader hears next if the shard has no slots.
+    fn sign(&self, want: Want) -> Sign {
+        let next = self.stretches.iter().filter(|it| !want.is_past(it.to)).min_by_key(|it| it.from.index);
+        next.map_or(Sign::End, |&stretch| Sign::Frame(self.frame_of(stretch)))
+    }
+
+    fn frame_of(&self, stretch: Stretch) -> Frame {
         let receipts =
             self.receipts.iter().filter(|_| stretch.has_receipts).map(|(index, receipt)| (*index, receipt));
         let all = self.changes.iter().map(|change| (change.index, change)).chain(receipts);
         let changes = all.filter(|(index, _)| (stretch.from.index + 1..=stretch.to.index).contains(index));
-        Some(Frame { stretch, changes: changes.map(|(_, change)| (change.clone(), 1)).collect() })
+        Frame { stretch, changes: changes.map(|(_, change)| (change.clone(), 1)).collect() }
     }
 }
 
@@ -84,7 +94,12 @@ pub(super) fn check(
     let room = rng.pick(&[1, 3, 1_000]);
     let (mut merge, mut idle_turns) = (Merge::with_room(start.clone(), room), 0);
     while idle_turns < 3 {
-        let before = Vec::from_iter(merge.wants());
+        merge.know(logs.keys().copied());
+        let (before, bystanders) = (Vec::from_iter(merge.wants()), Vec::from_iter(merge.bystanders()));
+        for &(shard, want) in &bystanders {
+            let heard = || logs.get(&shard).map_or(Sign::End, |log| log.sign(want));
+            merge.hear(shard, if rng.percent(80) { heard() } else { Sign::Silence });
+        }
         for &(shard, want) in &before {
             if (idle_turns > 0 || rng.percent(60))
                 && let Some(frame) = logs[&shard].frame(want, rng)
@@ -110,7 +125,7 @@ pub(super) fn check(
                 );
             }
         }
-        idle_turns = if merge.wants().eq(before) { idle_turns + 1 } else { 0 };
+        idle_turns = if bystanders.is_empty() && merge.wants().eq(before) { idle_turns + 1 } else { 0 };
     }
     let missed = due.next();
     ensure!(missed.is_none(), Invariant::Changes, "the reader never gets {missed:?}, and stays at {merge:?}");

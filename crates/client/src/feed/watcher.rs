@@ -1,0 +1,85 @@
+//! Asking a shard without slots whether it has changed nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::Method;
+use skein_changes::{ENOUGH_BYTES, Frame, Sign, Want};
+use skein_data::ShardId;
+use tokio::time::Instant;
+
+use super::error::FeedError;
+use super::nodes::Nodes;
+use super::replicas::{POLL_EVERY, Replicas, STALLED_AFTER};
+use super::request::Miss;
+
+/// The feed waits this long for such a shard. It may be down for days, or not be started yet, and the cluster serves without it.
+const SILENT_AFTER: Duration = Duration::from_secs(5);
+
+/// Fetches the signs of one of a merge's [bystanders](skein_changes::Merge::bystanders).
+#[derive(Debug)]
+pub(super) struct Watcher {
+    pub replicas: Replicas,
+    nodes: Arc<Nodes>,
+    name: Arc<str>,
+    due: Instant,
+    /// When it last got further.
+    heard: Instant,
+    /// When it did that, or turned to another replica.
+    turned: Instant,
+    reason: String,
+}
+
+impl Watcher {
+    pub fn new(nodes: Arc<Nodes>, name: Arc<str>, shard: ShardId) -> Self {
+        let (replicas, now) = (Replicas::new(nodes.clone(), shard), Instant::now());
+        Self { replicas, nodes, name, due: now, heard: now, turned: now, reason: String::new() }
+    }
+
+    /// Why it has got no further for some seconds, if that is so.
+    pub fn delay(&self) -> Option<&String> {
+        (self.heard.elapsed() > 2 * STALLED_AFTER).then_some(&self.reason)
+    }
+
+    /// Asks one replica once. The shard's clock is to be `at_least` that, and the reader has reached `position`.
+    pub async fn poll(&mut self, want: Want, [at_least, position]: [u64; 2]) -> Result<Vec<Sign>, FeedError> {
+        tokio::time::sleep_until(self.due).await;
+        self.due = Instant::now() + POLL_EVERY;
+        let (shard, directory) = (self.replicas.shard, self.nodes.directory());
+        let request = format!("read/{}/{}/{at_least}/{}/{position}?skips", want.above, want.after, self.name);
+        let mut signs = Vec::new();
+        match self.replicas.ask(Method::GET, &request, Bytes::new()).await {
+            Ok((status, body)) => {
+                // For a removed shard of which nothing is left, it is a text.
+                let mut rest = &body[..];
+                let frames = Vec::from_iter(std::iter::from_fn(|| Frame::take(&mut rest)));
+                let is_news = |it: &Frame| !want.is_past(it.stretch.to) || it.stretch.resolved > want.above;
+                let has_news = frames.last().is_some_and(is_news);
+                signs.extend(frames.into_iter().map(Sign::Frame));
+                if has_news {
+                    (self.heard, self.turned, self.replicas.failures) = (Instant::now(), Instant::now(), 0);
+                } else if directory.is_removed(shard) {
+                    signs.push(Sign::End);
+                } else if self.turned.elapsed() > STALLED_AFTER || !status.is_success() {
+                    self.turn("it commits nothing".to_owned()).await;
+                }
+                if body.len() as u64 >= ENOUGH_BYTES {
+                    self.due = Instant::now();
+                }
+            }
+            Err(Miss::Fatal(error)) => return Err(error),
+            Err(Miss::Passing(reason)) => self.turn(reason).await,
+            Err(Miss::Gap) => self.turn("it lacks changes".to_owned()).await,
+        }
+        // A node that takes it for an owner may have heard of the very flip that has been lost.
+        let is_silent = self.heard.elapsed() > SILENT_AFTER && !directory.owners.contains(&shard);
+        signs.extend(is_silent.then_some(Sign::Silence));
+        Ok(signs)
+    }
+
+    async fn turn(&mut self, reason: String) {
+        self.replicas.give_up().await;
+        (self.reason, self.due, self.turned) = (reason, Instant::now(), Instant::now());
+    }
+}
