@@ -157,4 +157,4 @@ class Railway:
             return until_answered(send)
         except redis.ResponseError as error:
             _, is_declined, reason = str(error).rpartition("DECLINED ")
-            raise Declined(reason) if is_declined else error from None
+            raise Declined(reason.partition(" script: ")[0]) if is_declined else error from None
