@@ -141,6 +141,7 @@ def broadcasts_through_the_death_of_the_leader(cluster: Any, _: str) -> None:
 
         stage.outlive_the_leader(lambda: heard_among(len(stage.survivors)))
         stage.await_progress(lambda: heard_among(len(nodes)))
+        stage.await_progress(lambda: (it.said("found").count((len(nodes),)) for it in servers))
 
 
 def has_one_holder_through_the_death_of_the_leader(cluster: Any, _: str) -> None:

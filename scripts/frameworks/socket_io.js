@@ -1,4 +1,5 @@
 // A socket.io server and its own client. It broadcasts for ever, and prints `heard SENDER` for each broadcast that its client gets.
+// It also prints `found COUNT` for the clients of all servers.
 import { createAdapter } from "@socket.io/redis-adapter";
 import { Redis } from "ioredis";
 import { createServer } from "node:http";
@@ -17,4 +18,6 @@ http.listen(0, "127.0.0.1", () => {
   const { port } = /** @type {import("node:net").AddressInfo} */ (http.address());
   io(`http://127.0.0.1:${port}`).on("seat", (sender) => console.log(`heard ${sender}`));
   setInterval(() => server.emit("seat", process.argv[2]), 20);
+  // That times out if it has counted a server which has just gone.
+  setInterval(() => server.fetchSockets().then((all) => console.log(`found ${all.length}`), () => {}), 50);
 });
