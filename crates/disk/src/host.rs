@@ -7,8 +7,8 @@ use std::time::Duration;
 use skein_data::{Due, Exported, WalkResult};
 use skein_env::thread;
 use skein_protocol::{
-    Checkpoint, Fetched, Index, Message, NodeId, Origin, Prepared, Receipt, Refusal, Replica, ScanChunk,
-    Status, Ticket,
+    Checkpoint, Fetched, Index, Input, Message, NodeId, Origin, Prepared, Receipt, Refusal, Replica,
+    ScanChunk, Status, Ticket,
 };
 use skein_storage::Error;
 
@@ -141,7 +141,7 @@ impl Event {
     /// Hands it to the replica.
     pub fn deliver(self, replica: &mut Replica) {
         match self {
-            Self::Saved(receipt) => replica.handle_saved(receipt),
+            Self::Saved(receipt) => replica.handle(Input::Saved(receipt)),
             Self::Checkpointed(index) => replica.handle_checkpointed(index),
             Self::CheckpointWanted => replica.request_checkpoint(),
             Self::DeliveriesWanted => replica.request_deliveries(),
@@ -152,7 +152,7 @@ impl Event {
             Self::ReadsStuck(are_stuck) => replica.set_reads_stuck(are_stuck),
             Self::Skip(ids) => replica.skip(ids),
             Self::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
-            Self::Prefetched(from, message) => replica.handle_message(from, message),
+            Self::Prefetched(from, message) => replica.handle(Input::Message(from, message)),
             Self::Fetched(fetched) => replica.handle_fetched(*fetched),
             Self::Due { due, has_deadlines } => replica.handle_due(due, has_deadlines),
             Self::Walked(chunk, walked) => replica.handle_walked(&chunk, walked),

@@ -49,7 +49,7 @@ pub trait Host {
     /// Tells the replica that nobody will ask for this rest of a walk.
     fn stop_walk(&mut self, rest: Walk);
 
-    /// Tells the replica what connections [wait for](skein_protocol::Replica::handle_wait), in this order.
+    /// Tells the replica what connections [wait for](skein_protocol::Command::Wait), in this order.
     /// [`Clients::on_woken`](crate::Clients::on_woken) may follow.
     fn wait(&mut self, changes: Vec<WaitChange>);
 

@@ -15,7 +15,8 @@ use skein_data::{
     Answer, Blob, Condition, Key, Map, Op, Record, ShardId, SlotMap, Step, Token, TokenUse, Transaction, View,
 };
 use skein_protocol::{
-    Effect, Index, Message, NodeId, Now, Prepared, PreparedPart, Replica, Request, Settings, Stored, Ticket,
+    Effect, Index, Input, Message, NodeId, Now, Prepared, PreparedPart, Replica, Request, Settings, Stored,
+    Ticket,
 };
 
 #[global_allocator]
@@ -75,10 +76,12 @@ impl Node {
                 if let Message::Request(Request::Part { part, .. } | Request::Read(_, part)) = &message {
                     self.fetch(part);
                 }
-                self.replica.handle_message(from, message);
+                self.replica.handle(Input::Message(from, message));
             }
         }
-        self.requests.drain(..).for_each(|(ticket, request)| self.replica.handle_request(ticket, request));
+        self.requests
+            .drain(..)
+            .for_each(|(ticket, request)| self.replica.handle(Input::Submit(ticket, request)));
         self.replica.advance(Now { monotonic_us: now_us, wall_us: WALL_US + now_us }, &self.store);
         while let Some(effect) = self.replica.poll_effect() {
             match effect {
@@ -95,7 +98,7 @@ impl Node {
         let mut replies = Vec::new();
         for effect in self.effects.drain(..) {
             match effect {
-                Effect::Save(save) => self.replica.handle_saved(save.done()),
+                Effect::Save(save) => self.replica.handle(Input::Saved(save.done())),
                 Effect::Apply { index, deliveries, .. } => {
                     for delivery in deliveries.iter().filter(|_| self.id.replica == 0) {
                         let writes = delivery.apply(&self.store).expect("the verdict is the same");

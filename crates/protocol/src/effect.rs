@@ -21,8 +21,8 @@ pub type Ticket = u64;
 pub enum Effect {
     /// Send a message to another node. One to the replica's own id is for its predecessor or its successor.
     Send(NodeId, Message),
-    /// Ask a peer's process whether it runs, in a way that does not need its event loop. If it answers, however late, call
-    /// [`handle_alive`](crate::Replica::handle_alive).
+    /// Ask a peer's process whether it runs, in a way that does not need its event loop. If it answers, however late, give it an
+    /// [`Input::Alive`](crate::Input::Alive).
     CheckAlive {
         /// The peer.
         peer: NodeId,
@@ -31,7 +31,7 @@ pub enum Effect {
     },
     /// Answer a [witnessed](crate::Prepared::mark_witnessed) read, in place of a [`Effect::Reply`]. Its client must have witnesses of this term.
     ReplyUnconfirmed(Ticket, Answer, crate::Term),
-    /// Make this durable, then call [`handle_saved`](crate::Replica::handle_saved).
+    /// Make this durable, then give it an [`Input::Saved`](crate::Input::Saved).
     Save(Box<Save>),
     /// Set the seal with which the next process may [keep this epoch](crate::Settings::sealed_epoch), or erase it. That must be
     /// done before any later effect.
@@ -154,7 +154,7 @@ pub enum Event {
     Unanswerable(Ticket),
     /// The mark or [other control](crate::Replica::run_for_tool) with this number has committed at this counter, or has failed. This is always reported.
     Marked(u64, Option<u64>),
-    /// These [waiters](crate::Replica::handle_wait) should try again.
+    /// These [waiters](crate::Command::Wait) should try again.
     Woken(Vec<WaiterId>),
     /// This is for its [subscribers](crate::Replica::listen).
     Heard(Heard),

@@ -2,8 +2,8 @@
 //! gives them a replicated log, locks, data and clients.
 //!
 //! A [`Replica`] is a state machine with no sockets, files, threads, clocks or randomness, so the simulator
-//! runs the very code that serves clients. Its host feeds it with the `handle_*` methods, lets it work with
-//! [`Replica::advance`], and carries out the [`Effect`]s that it then returns. No rule's safety depends on
+//! runs the very code that serves clients. Its host feeds it [`Input`]s and [`Command`]s, lets it work with
+//! [`take_turn`], and carries out the [`Effect`]s that it then returns. No rule's safety depends on
 //! the time that the host reports.
 //!
 //! Read in this order:
@@ -61,7 +61,7 @@ pub use mark::Mark;
 pub use move_order::MoveError;
 pub use prepared::Prepared;
 pub use refusal::Refusal;
-pub use replica::Replica;
+pub use replica::{Command, Input, Readings, Replica, TurnEnd, take_turn};
 pub use running::Running;
 pub use settings::{Limits, Settings, Timing};
 pub use skein_format::*;

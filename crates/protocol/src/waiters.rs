@@ -47,7 +47,7 @@ impl Waiters {
         if self.is_empty() { u64::MAX } else { self.renewal_us }
     }
 
-    /// See [`Replica::handle_wait`](crate::Replica::handle_wait).
+    /// See [`Command::Wait`](crate::Command::Wait).
     pub fn set(&mut self, waiter: WaiterId, keys: Vec<AwaitedKey>, cx: &Context) {
         let ended =
             self.all.remove(&waiter).into_iter().filter(|old| old.keys != keys).flat_map(|old| old.keys);

@@ -3,9 +3,10 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use skein_data::{MapChanges, RosterChange, ShardId, SlotRange, Walk};
+use skein_data::{RosterChange, ShardId, SlotRange};
 use skein_protocol::{
-    Admission, Inspection, MoveError, MoveOrder, MoveReport, Origin, Replicas, TURN_REQUESTS, Testimony, Tick,
+    Admission, Command, Inspection, MoveError, MoveOrder, MoveReport, Origin, Replicas, TURN_REQUESTS,
+    Testimony,
 };
 use tokio::sync::oneshot;
 
@@ -44,12 +45,11 @@ impl ReplicaHandle {
 /// waits for it, so the mailbox cannot grow without bound.
 pub(crate) enum Mail {
     Disk(skein_disk::Event),
+    Command(Command),
     /// A client wants to know who leads each shard.
     FindLeaders,
     /// A client has asked for this node's role, as it does when the leader does not answer.
     LeaderNeeded,
-    /// A client will not ask for the rest of this walk.
-    WalkStopped(Walk),
     /// Clients have begun to wait for keys, or have ceased to.
     Waits(Vec<skein_frontend::WaitChange>),
     /// A peer has answered a liveness check.
@@ -58,18 +58,12 @@ pub(crate) enum Mail {
     },
     /// An operator is about to force another shard to start.
     UnappliedMoves(oneshot::Sender<Vec<SlotRange>>),
-    /// An operator is about to force the shard to start, and the cluster knows of these moves.
-    RequireMoves(MapChanges),
     /// An operator reinitializes a shard whose data is lost. The reply is the origin that the disk has afterwards, once that is saved.
     Initialize(Origin, oneshot::Sender<Option<Origin>>),
     /// An operator forces the shard to continue without these replicas.
     UnsafeRecover(Origin, Replicas),
     /// The reply says whether the replica has taken the statement.
     ConfirmNotRestored(oneshot::Sender<bool>),
-    /// An operator has this learner take its predecessor's place.
-    Promote,
-    /// An operator's command has seen its shard commit these claims.
-    Claims(skein_data::Succession),
     /// Asks for the followers' lag, and for the transactions that have waited longer than this.
     Inspect {
         patience_us: u64,
@@ -77,16 +71,12 @@ pub(crate) enum Mail {
     },
     /// An operator has this leader give slots away.
     Move(MoveOrder, oneshot::Sender<Result<MoveReport, MoveError>>),
-    /// Somebody reads the shard's changes.
-    Tick(Tick),
     /// A backup wants an exact cut of these shards. The reply is its counter, and is dropped if there is none.
     Mark(Vec<ShardId>, oneshot::Sender<u64>),
     /// An operator has this leader propose a change of the list of shards.
     Resize(RosterChange, oneshot::Sender<Result<(), MoveError>>),
     /// A step of a restore, or a claim. The reply is as for a mark.
     ForTool(Box<skein_data::Control>, oneshot::Sender<u64>),
-    /// The node is about to stop.
-    Leave,
     /// Its machine may then reboot. The reply names the peer that has its seal, if any.
     DepositSeal(oneshot::Sender<std::task::Poll<Option<skein_protocol::NodeId>>>),
     /// This client subscribes to channels of these slots.

@@ -143,7 +143,7 @@ impl Admission {
     }
 
     /// Passes one turn's requests to `take`.
-    pub fn take(
+    pub(crate) fn take(
         &mut self,
         now_us: u64,
         is_saturated: impl Fn(ShardId) -> bool,
@@ -166,7 +166,7 @@ impl Admission {
     }
 
     /// Removes a bounded number of overdue requests from the queues that are paused.
-    pub fn expire(&mut self, is_saturated: impl Fn(ShardId) -> bool, now_us: u64) -> Vec<Ticket> {
+    pub(crate) fn expire(&mut self, is_saturated: impl Fn(ShardId) -> bool, now_us: u64) -> Vec<Ticket> {
         let Self { by_shard, turns, bytes, .. } = self;
         let mut expired = Vec::new();
         turns.retain(|id| {
@@ -181,7 +181,7 @@ impl Admission {
     }
 
     /// Whether [`take`](Self::take) would return any request.
-    pub fn has_more(&self, is_saturated: impl Fn(ShardId) -> bool) -> bool {
+    pub(crate) fn has_more(&self, is_saturated: impl Fn(ShardId) -> bool) -> bool {
         self.turns.iter().any(|id| self.by_shard[id].may_move(&is_saturated))
     }
 }

@@ -2,9 +2,11 @@
 
 mod changes;
 mod channels;
+mod input;
 mod slots;
 mod succession;
 mod suspension;
+mod turn;
 mod warming;
 mod wiring;
 mod witnesses;
@@ -12,8 +14,10 @@ mod witnesses;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use skein_data::{AwaitedKey, Due, Output, ShardId, ShardState, Verdict, View, WaiterId, Walk, WalkResult};
+use skein_data::{Due, Output, ShardId, ShardState, Verdict, View, WalkResult};
 
+pub use self::input::{Command, Input};
+pub use self::turn::{Readings, TurnEnd, take_turn};
 use crate::active_expiry::ActiveExpiry;
 use crate::channels::{Counter, Listener, Registry, Reporter};
 use crate::context::Context;
@@ -26,18 +30,13 @@ use crate::mover::Mover;
 use crate::routing::{Directory, Gossip};
 use crate::time::Stopwatch;
 use crate::waiters::Waiters;
-use crate::{
-    Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Prepared, Receipt, Request, Role, Settings,
-};
-use crate::{
-    Inspection, Origin, Pending, Replicas, ScanChunk, Status, Stored, Stuck, Ticket, TimeReading, TxnId,
-    Waiting,
-};
+use crate::{Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Request, Role, Settings};
+use crate::{Inspection, Origin, Pending, Replicas, ScanChunk, Status, Stored, Stuck, TimeReading, Waiting};
 
 /// One replica of one shard, which is also the delegate of its own clients.
 ///
-/// The `handle_*` methods only queue their input. After any number of them the host calls [`Replica::advance`], and
-/// then takes the effects from [`Replica::poll_effect`]. More input per call gives larger batches.
+/// Its host gives it any number of [`Input`]s and [`Command`]s, calls [`take_turn`], and then takes the effects from
+/// [`Replica::poll_effect`].
 #[derive(Clone, Debug)]
 pub struct Replica {
     cx: Context,
@@ -72,18 +71,6 @@ pub struct Replica {
     first_tail: Option<Index>,
     sweep_us: u64,
     tidy_us: u64,
-}
-
-#[derive(Clone, Debug)]
-enum Input {
-    Submit(Ticket, Prepared),
-    Message(NodeId, Message),
-    Unsent(NodeId, Message),
-    Arriving(NodeId, Option<TxnId>),
-    PeerLost(NodeId),
-    LeaderNeeded,
-    Alive { asked_us: u64 },
-    Saved(Receipt),
 }
 
 impl Replica {
@@ -142,79 +129,6 @@ impl Replica {
         {
             self.cx.shard_clock.hear(Some(reading), self.cx.monotonic_us);
         }
-    }
-
-    /// A client wants a transaction or a read done. Exactly one [`Effect::Reply`] follows, in time.
-    #[inline]
-    pub fn handle_request(&mut self, ticket: Ticket, transaction: Prepared) {
-        self.inbox.push_back(Input::Submit(ticket, transaction));
-    }
-
-    /// A client will not ask for this rest of a walk. This is only a hint, without which the walk's snapshots are kept for some seconds.
-    pub fn handle_walk_stopped(&mut self, walk: &Walk) {
-        self.delegate.leave_snapshots(walk, walk.end, &self.cx);
-    }
-
-    /// A client waits for these keys from now on, or for nothing. An [`Event::Woken`](crate::Event::Woken) says when it should try again.
-    /// After that attempt the host must call this again, or the next waiter is woken late.
-    pub fn handle_wait(&mut self, waiter: WaiterId, keys: Vec<AwaitedKey>) {
-        self.waiters.set(waiter, keys, &self.cx);
-    }
-
-    /// Whether it has so much under way at this shard that the host had better keep further requests waiting.
-    pub fn is_saturated(&self, shard: ShardId) -> bool {
-        self.delegate.is_saturated(shard)
-    }
-
-    /// A message has come from another node of this cluster.
-    #[inline]
-    pub fn handle_message(&mut self, from: NodeId, message: Message) {
-        self.inbox.push_back(Input::Message(from, message));
-    }
-
-    /// Part of a large message has come from another node. `read` is the read that it [answers](Message::answered_read), if
-    /// any. This is only a hint, without which a slow link looks like a broken one.
-    pub fn handle_arriving(&mut self, from: NodeId, read: Option<TxnId>) {
-        self.inbox.push_back(Input::Arriving(from, read));
-    }
-
-    /// The host returns a message that was never sent, and never will be. Calling this is optional.
-    pub fn handle_unsent(&mut self, to: NodeId, message: Message) {
-        self.inbox.push_back(Input::Unsent(to, message));
-    }
-
-    /// A connection with `peer` broke or was refused. This is only a hint, which makes failover faster.
-    pub fn handle_peer_lost(&mut self, peer: NodeId) {
-        self.inbox.push_back(Input::PeerLost(peer));
-    }
-
-    /// A client may be looking for this shard's leader. This is only a hint, which makes an idle shard's failover faster.
-    pub fn handle_leader_needed(&mut self) {
-        self.inbox.push_back(Input::LeaderNeeded);
-    }
-
-    /// The process that an [`Effect::CheckAlive`] named has answered.
-    pub fn handle_alive(&mut self, asked_us: u64) {
-        self.inbox.push_back(Input::Alive { asked_us });
-    }
-
-    /// Reports that the host's thread has worked for about this long since the last [`Replica::advance`] began, so
-    /// that the time does not count as a stall: a follower would do that work no faster. Calling this is optional.
-    pub fn handle_busy(&mut self, busy_us: u64) {
-        self.cx.pacing.on_busy(busy_us, self.cx.now_us);
-        if self.leads() {
-            self.stopwatch.excuse(busy_us);
-        }
-    }
-
-    /// Reports that a timer has woken the host's thread, and how late. Without these calls there is no batching delay.
-    pub fn handle_woken(&mut self, late_us: u64) {
-        self.cx.pacing.on_woken(late_us, self.cx.round_trip_us());
-    }
-
-    /// An [`Effect::Save`] is durable.
-    pub fn handle_saved(&mut self, receipt: Receipt) {
-        self.inbox.push_back(Input::Saved(receipt));
     }
 
     /// The store shows every [`Effect::Apply`] up to `index`.
@@ -319,22 +233,11 @@ impl Replica {
         self.group.consult_policy(true, &mut self.cx)
     }
 
-    /// The node is about to stop. It transfers its leadership as soon as it can and never campaigns again, but
-    /// otherwise serves as before.
-    pub fn leave(&mut self) {
-        self.group.handover.is_stopping = true;
-    }
-
     /// The process is about to end, and its machine may reboot. If the next one would then need an operator, the replica leaves its seal
     /// with a peer, and takes no further part. The caller repeats this until it is ready, with that peer if there is one.
     pub fn deposit_seal(&mut self) -> std::task::Poll<Option<NodeId>> {
-        self.leave();
+        self.command(Command::Leave);
         self.group.deposit_seal(&self.cx)
-    }
-
-    /// Has a learner take its predecessor's place. This cannot be undone, and does nothing to any other replica.
-    pub fn promote(&mut self) {
-        self.group.handover.promote(&self.cx);
     }
 
     /// Tells a replica with an empty disk that its shard is new. Returns the disk's origin, unless it is copying.
@@ -371,6 +274,8 @@ impl Replica {
 
     /// Processes all queued input and due timers. `store` must show every applied index that has been reported, and
     /// may be further along. Returns the monotonic time at which to call this again if no input comes before.
+    ///
+    /// This is the middle of [`take_turn`], for tests that submit their requests themselves.
     pub fn advance(&mut self, now: Now, store: &impl View) -> u64 {
         (self.cx.now_us, self.cx.wall_us) = (self.stopwatch.read(now), now.wall_us);
         self.cx.monotonic_us = self.cx.monotonic_us.max(now.monotonic_us);
@@ -425,8 +330,8 @@ impl Replica {
             && log.bytes_between(self.apply_queue.applied(), goal) > self.cx.settings.limits.block_bytes / 4
     }
 
-    /// Whether anything waits for [`Replica::handle_applied`]. If not, the host may delay that call.
-    pub fn awaits_store(&self) -> bool {
+    /// Whether anything waits for [`Replica::handle_applied`].
+    fn awaits_store(&self) -> bool {
         let taking_over = self.scheduler.is_none()
             && self.group.serves_from().is_some_and(|index| index <= self.group.commit());
         taking_over
@@ -455,12 +360,7 @@ impl Replica {
         self.delegate.requests()
     }
 
-    /// How long the host's threads should let pass between the starts of two turns, so that their input gathers.
-    pub fn batching_delay_us(&self) -> u64 {
-        self.cx.pacing.batching_delay_us()
-    }
-
-    /// What it says to a client that confirms its own reads. A host that keeps a copy must renew it after each [`Replica::advance`], and
+    /// What it says to a client that confirms its own reads. A host that keeps a copy must renew it after each turn, and
     /// before it carries out any effect.
     pub fn testimony(&mut self) -> Option<crate::Testimony> {
         self.group.testimony(&self.cx)

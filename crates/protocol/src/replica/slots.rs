@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use skein_data::{Exported, MapChanges, RosterChange, ShardState, SlotMap, SlotRange, Succession, Walk};
+use skein_data::{Exported, RosterChange, ShardState, SlotMap, SlotRange, Walk};
 use skein_format::Entry;
 
 use super::Replica;
@@ -20,17 +20,6 @@ impl Replica {
         &self.apply_queue.txn_table().shard_state
     }
 
-    /// Tells it of claims that its shard has committed, so that it drains for a successor even if it cannot follow the log.
-    pub fn hear_of_claims(&mut self, succession: &Succession) {
-        self.group.hear_of_claims(succession, &self.cx);
-    }
-
-    /// Sets the [required moves](crate::Settings::required_moves). This must precede the operator's command.
-    pub fn require_moves(&mut self, moves: MapChanges) {
-        self.cx.settings.required_moves = moves;
-        self.cx.learn_required_moves();
-    }
-
     /// The moves in the blocks that it has yet to apply. Only a flip that has been decided is logged, so they need not have committed.
     pub fn unapplied_moves(&self) -> Vec<SlotRange> {
         let log = self.group.log();
@@ -39,13 +28,6 @@ impl Replica {
         let moved_in = |entry| if let Entry::Slots(state) = entry { Some(state.moved.clone()) } else { None };
         let last_in = |index| Entry::all_in(log.block(index)).filter_map(moved_in).last();
         unapplied.rev().find_map(last_in).unwrap_or_default()
-    }
-
-    /// Says which level is active. A host must do so before each turn.
-    pub fn set_level(&mut self, level: skein_data::Level) {
-        if std::mem::replace(&mut self.cx.settings.level, level) != level {
-            self.reporter.wake();
-        }
     }
 
     /// Starts to give slots to another shard. Unless that fails at once, one [`Event::Moved`](crate::Event::Moved) follows.

@@ -9,7 +9,7 @@ use skein_commands::{NodeInfo, SlowScript, Survey};
 use skein_data::Walk;
 use skein_disk::Prefetcher;
 use skein_frontend::{Accepted, Clients, Completion, Host, Permit, Settings, WaitChange};
-use skein_protocol::Ticket;
+use skein_protocol::{Command, Ticket};
 
 use super::frontends::{Frontends, split_ticket, ticket};
 use super::mail::FrontendMail;
@@ -93,7 +93,7 @@ impl Host for FrontendHost {
     }
 
     fn stop_walk(&mut self, rest: Walk) {
-        self.sessions.replica.mailbox.post(Mail::WalkStopped(rest));
+        self.sessions.replica.mailbox.post(Mail::Command(Command::WalkStopped(rest)));
     }
 
     fn wait(&mut self, changes: Vec<WaitChange>) {

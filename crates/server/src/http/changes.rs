@@ -11,7 +11,7 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use skein_changes::{Directory, Head, Lineage, Want, is_reader_name};
 use skein_data::ShardId;
-use skein_protocol::{Role, Stretch, Tick};
+use skein_protocol::{Command, Role, Stretch, Tick};
 use skein_storage::ChangeLog;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -177,7 +177,7 @@ fn last_block(mut frames: &[u8]) -> u64 {
 
 fn post_tick(node: &Observer, at_least: u64, nonce: u64) {
     let keep_ms = node.membership.config.keep_changes.as_millis() as u64;
-    node.event_loop.post(Mail::Tick(Tick { at_least, keep_ms, nonce }));
+    node.event_loop.post(Mail::Command(Command::Tick(Tick { at_least, keep_ms, nonce })));
 }
 
 async fn mark(

@@ -12,7 +12,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use skein_config::{ClaimRequest, Config, NodeConfig};
 use skein_data::Succession;
-use skein_protocol::{Generation, NodeId};
+use skein_protocol::{Command, Generation, NodeId};
 
 use crate::monitoring::{Observer, stuck, succession};
 use crate::net::connector::Purpose;
@@ -83,7 +83,7 @@ pub(super) async fn tell(
     if id != *own {
         return Err((StatusCode::CONFLICT, format!("this is {own}, not {id}")));
     }
-    node.event_loop.post(Mail::Claims(succession));
+    node.event_loop.post(Mail::Command(Command::Claims(succession)));
     Ok(())
 }
 

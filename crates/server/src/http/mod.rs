@@ -24,6 +24,7 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json};
 use skein_monitoring::NodeStatus;
+use skein_protocol::Command;
 use skein_trust::Keys;
 use tokio::net::TcpListener;
 
@@ -96,7 +97,7 @@ async fn promote(State(node): State<Arc<Observer>>, Path(id): Path<String>) -> i
     if id != *own {
         return (StatusCode::CONFLICT, format!("this is {own}, not {id}\n"));
     }
-    node.event_loop.post(Mail::Promote);
+    node.event_loop.post(Mail::Command(Command::Promote));
     (StatusCode::OK, "ok\n".to_owned())
 }
 

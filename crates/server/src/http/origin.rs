@@ -8,7 +8,7 @@ use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use skein_config::Origin;
 use skein_data::{MapChanges, SLOTS, SlotRange};
-use skein_protocol::{MAX_REPLICAS, Replicas};
+use skein_protocol::{Command, MAX_REPLICAS, Replicas};
 use tokio::sync::oneshot;
 
 use crate::monitoring::Observer;
@@ -34,7 +34,7 @@ async fn require_moves(node: &Observer, body: &[u8]) -> Result<(), (StatusCode, 
             "it cannot save which slots have moved (is its disk full?)",
         ));
     };
-    node.event_loop.post(Mail::RequireMoves(moves));
+    node.event_loop.post(Mail::Command(Command::RequireMoves(moves)));
     Ok(())
 }
 

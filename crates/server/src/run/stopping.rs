@@ -140,7 +140,7 @@ async fn wind_down(node: &Observer, accepting: JoinHandle<()>) {
     tracing::info!("stopping");
     node.shutdown.begin_draining();
     let handover = handover_time(node);
-    node.event_loop.post(Mail::Leave);
+    node.event_loop.post(Mail::Command(skein_protocol::Command::Leave));
     sleep(handover).await;
     close_clients(node, &accepting, GRACE).await;
 }

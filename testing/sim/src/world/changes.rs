@@ -1,6 +1,6 @@
 //! What a reader of changes asks of the nodes.
 
-use skein_protocol::{NodeId, Tick};
+use skein_protocol::{Command, NodeId, Tick};
 
 use super::{Input, Topic, World};
 use crate::check::{CheckResult, Invariant, ensure};
@@ -20,7 +20,7 @@ impl World {
     /// Has a reader that has seen all changes so far ask the node for more.
     pub fn tick(&mut self, node: NodeId) {
         let at_least = self.checkers.changes.as_ref().map_or(0, |changes| changes.latest());
-        self.input(0, node, Input::Tick(Tick { at_least, keep_ms: KEEP_MS, nonce: 0 }));
+        self.input(0, node, Input::Command(Command::Tick(Tick { at_least, keep_ms: KEEP_MS, nonce: 0 })));
     }
 
     /// Whether a reader could get this shard's changes up to the last of any shard.

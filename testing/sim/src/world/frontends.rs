@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use skein_commands::script::Attempt;
 use skein_data::WaiterId;
 use skein_frontend::WaitChange;
-use skein_protocol::{NodeId, Now, Prepared, Ticket};
+use skein_protocol::{Command, NodeId, Now, Prepared, Ticket};
 
 use super::{Input, Topic, World, trace};
 use crate::check::history::CallRole;
@@ -40,7 +40,7 @@ impl World {
     }
 
     pub(crate) fn wait(&mut self, node: NodeId, change: WaitChange) {
-        self.input(0, node, Input::Wait(change));
+        self.input(0, node, Input::Command(Command::Wait(change.0, change.1)));
     }
 
     pub(crate) fn listen(&mut self, node: NodeId, client: u64, slots: Vec<RangeInclusive<u16>>) {
@@ -68,7 +68,7 @@ impl World {
 
     /// Raises a running process's level, and gives it a turn.
     pub fn activate(&mut self, node: NodeId, level: skein_data::Level) {
-        self.process(node).replica.borrow_mut().set_level(level);
+        self.process(node).replica.borrow_mut().command(Command::Activate(level));
         self.count_subscribers(node, Vec::new(), None);
     }
 

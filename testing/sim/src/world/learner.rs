@@ -1,6 +1,6 @@
 //! A planned replacement: a learner copies on the shard's spare machine, and changes places with the node when it is promoted.
 
-use skein_protocol::NodeId;
+use skein_protocol::{Command, NodeId};
 
 use super::machine::Predecessor;
 use super::predecessor::spare;
@@ -33,7 +33,7 @@ impl World {
         self.reroute(node.shard, [100, 100]);
         let machine = self.machine_mut(node);
         (machine.is_learner, machine.percents_after_promotion) = (false, percents);
-        self.input(0, node, Input::Promote);
+        self.input(0, node, Input::Command(Command::Promote));
         self.start(node);
     }
 

@@ -7,8 +7,8 @@ use std::rc::Rc;
 use skein_data::{MapStore, ShardId, SlotMap};
 use skein_env::sim::{Fill, Hang};
 use skein_protocol::{
-    Admission, Checkpoint, Delivery, Effect, Generation, Index, Mark, NodeId, Now, Origin, Replica, Replicas,
-    Save, Settings,
+    Admission, Checkpoint, Command, Delivery, Effect, Generation, Index, Mark, NodeId, Now, Origin, Replica,
+    Replicas, Save, Settings,
 };
 
 use super::cpu::Work;
@@ -109,7 +109,9 @@ pub(crate) struct Process {
     /// The replica's map after its last turn.
     pub(super) slots: SlotMap,
     /// Clients' requests that wait for a turn of the event loop.
-    pub(super) admission: Admission,
+    pub(super) admission: Rc<RefCell<Admission>>,
+    /// Some have been queued since its last turn began.
+    pub(super) has_new_requests: bool,
     pub(super) impatient_until_us: u64,
     pub(super) hot_keys: skein_commands::script::HotKeys,
     /// All else that does.
@@ -230,7 +232,8 @@ impl World {
             slots: replica.slot_map().clone(),
             replica: Rc::new(RefCell::new(replica)),
             store: store.unwrap_or_default(),
-            admission,
+            admission: Rc::new(admission.into()),
+            has_new_requests: false,
             impatient_until_us: 0,
             hot_keys: Default::default(),
             inputs: VecDeque::new(),
@@ -393,7 +396,7 @@ impl World {
 
     /// Tells the node that it is about to be stopped.
     pub fn leave(&mut self, node: NodeId) {
-        self.input(0, node, Input::Leave);
+        self.input(0, node, Input::Command(Command::Leave));
     }
 
     /// Has an operator tell the shard to go on without these replicas.

@@ -154,24 +154,17 @@ enum Input {
     TurnOver,
     Request(Ticket, Transaction),
     RunScripts(Ticket),
-    WalkStopped(Walk),
     Subscribers(frontends::SubscriberInput),
-    Wait(skein_frontend::WaitChange),
     Message(NodeId, Message),
-    Unsent(NodeId, Message),
-    Arriving(NodeId, Option<TxnId>),
-    PeerLost(NodeId),
-    Alive {
-        asked_us: u64,
-    },
+    /// Any other than a request, a message or a receipt, which the simulator looks at.
+    Replica(skein_protocol::Input),
+    Command(skein_protocol::Command),
     Saved(Receipt),
     Applied(Index),
     Checkpointed(Index),
     Snapshot(Option<skein_protocol::Checkpoint>),
     HandOver,
-    Leave,
     DepositSeal,
-    Promote,
     OperatorCommand,
     /// It only wakes the process, which is told at each input until it has taken the statement.
     ConfirmNotRestored,
@@ -184,8 +177,6 @@ enum Input {
     Walk(ScanChunk),
     Move(MoveOrder),
     Resize(skein_data::RosterChange),
-    Claims(skein_data::Succession),
-    Tick(skein_protocol::Tick),
     Mark,
     Export(u64, Export),
     /// From real disk threads.
@@ -373,7 +364,7 @@ impl World {
 
     /// A client of `node` will not ask for this rest of a walk.
     pub fn stop_walk(&mut self, node: NodeId, rest: Walk) {
-        self.input(0, node, Input::WalkStopped(rest));
+        self.input(0, node, Input::Command(skein_protocol::Command::WalkStopped(rest)));
     }
 
     fn record_request(&mut self, node: NodeId, transaction: &Transaction, role: CallRole) -> Ticket {

@@ -1,7 +1,7 @@
 //! Orders to move slots, and what nodes know of the owners.
 
 use skein_data::{Key, RosterChange, ShardId, SlotMap};
-use skein_protocol::{MoveError, MoveOrder, MoveReport, NodeId};
+use skein_protocol::{Command, MoveError, MoveOrder, MoveReport, NodeId};
 
 use super::{Input, Topic, World};
 
@@ -25,7 +25,7 @@ impl World {
 
     /// Has an operator's command tell the node of claims that its shard has committed.
     pub fn tell_of_claims(&mut self, node: NodeId, succession: skein_data::Succession) {
-        self.input(0, node, Input::Claims(succession));
+        self.input(0, node, Input::Command(Command::Claims(succession)));
     }
 
     /// The claim to replace a server, as far as the node has applied it.

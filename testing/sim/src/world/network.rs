@@ -83,7 +83,7 @@ impl World {
         *busy_until_us = self.now_us + ends_us;
         let read = if let Message::ReadReply(id, _) = message { Some(*id) } else { None };
         for after_us in (begins_us..ends_us).step_by(ARRIVING_EVERY_US).skip(1) {
-            self.input(after_us, to, Input::Arriving(from, read));
+            self.input(after_us, to, Input::Replica(skein_protocol::Input::Arriving(from, read)));
         }
         ends_us
     }
@@ -92,14 +92,14 @@ impl World {
     /// read that the message answers.
     pub fn hint_arriving(&mut self, from: NodeId, to: NodeId, read: Option<TxnId>, for_us: u64) {
         for after_us in (0..for_us).step_by(ARRIVING_EVERY_US) {
-            self.input(after_us, to, Input::Arriving(from, read));
+            self.input(after_us, to, Input::Replica(skein_protocol::Input::Arriving(from, read)));
         }
     }
 
     /// Tells `node` that its connection with `peer` broke, whether or not it did.
     pub fn hint_lost(&mut self, node: NodeId, peer: NodeId, after_us: u64) {
         if self.links[self.link_number(node, peer)].used || self.links[self.link_number(peer, node)].used {
-            self.input(after_us, node, Input::PeerLost(peer));
+            self.input(after_us, node, Input::Replica(skein_protocol::Input::PeerLost(peer)));
         }
     }
 
@@ -117,7 +117,11 @@ impl World {
             self.machine(peer).paused_until_us.max(there_us).max(back_us).saturating_sub(self.now_us);
         let round_trip_us: u64 =
             links.map(|link| self.conditions.transit_us(link, "check", &mut self.rng)).iter().sum();
-        self.input(blocked_us + 2 * round_trip_us, node, Input::Alive { asked_us });
+        self.input(
+            blocked_us + 2 * round_trip_us,
+            node,
+            Input::Replica(skein_protocol::Input::Alive { asked_us }),
+        );
     }
 
     pub(super) fn can_reach(&self, from: NodeId, to: NodeId) -> bool {
@@ -135,7 +139,7 @@ impl World {
             self.coverage.observe(Observation::MessageGivenBack);
             self.trace(from, Topic::Fault, || format!("gets back, for {to:?}: {}", trace::message(&message)));
             let after_us = self.rng.up_to(4 * self.conditions.delay_us);
-            return self.input(after_us, from, Input::Unsent(to, message));
+            return self.input(after_us, from, Input::Replica(skein_protocol::Input::Unsent(to, message)));
         }
         if lost {
             return self.lose(from, to, &message);

@@ -1,13 +1,16 @@
-//! A node's event loop: it hands its replica the input that has gathered, lets it work, and carries out its effects.
+//! A node's event loop: it hands its replica the input that has gathered, takes the server's own [turn](take_turn), and carries out its effects.
 //!
 //! Such a **turn** takes as long as the [`Cpu`](super::Cpu) says. Its effects come at its end, and until then new input
 //! waits and timers are late.
 
 use std::sync::Arc;
 
-use skein_data::{MapStore, ShardId, Transaction};
+use skein_data::{MapStore, Transaction};
 use skein_disk::Event;
-use skein_protocol::{Effect, Message, NodeId, Prepared, PreparedPart, Refusal, Request, ScanChunk, Ticket};
+use skein_protocol::{
+    Command, Effect, Message, NodeId, Prepared, PreparedPart, Readings, Refusal, Request, ScanChunk, Ticket,
+    TurnEnd, take_turn,
+};
 
 use super::cold::ColdStore;
 use super::cpu::{Turn, Work};
@@ -19,6 +22,11 @@ use crate::check::history::CallRole;
 impl Process {
     fn is_in_turn(&self) -> bool {
         self.work.is_some() || self.turn.is_some()
+    }
+
+    pub(super) fn queue_requests(&mut self, requests: Vec<(Ticket, Prepared)>, now_us: u64) {
+        self.has_new_requests |= !requests.is_empty();
+        self.admission.borrow_mut().push(requests, now_us);
     }
 
     fn fetch(&self, share: &PreparedPart) {
@@ -123,11 +131,11 @@ impl World {
             .into_iter()
             .for_each(|share| process.fetch(share));
         let mut requests = vec![(ticket, request)];
-        let refused = process.admission.refuse(&mut requests, now_us);
+        let refused = process.admission.borrow_mut().refuse(&mut requests, now_us);
         if has_real_storage {
             self.warm_requests(node, requests)
         } else {
-            process.admission.push(requests, now_us)
+            process.queue_requests(requests, now_us)
         }
         refused.is_empty()
     }
@@ -186,12 +194,8 @@ impl World {
         let small_margin_bytes = self.machine(node).small_margin_bytes;
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         let mut replica = process.replica.borrow_mut();
-        lateness_us.into_iter().for_each(|late_us| replica.handle_woken(late_us));
-        process.admission.take(now_us, is_saturated, |ticket, request| {
-            work.requests += 1;
-            replica.handle_request(ticket, request)
-        });
-        process.work = Some((work, replica.steps(), true_wall_us));
+        lateness_us.into_iter().for_each(|late_us| replica.command(Command::Woken(late_us)));
+        (process.work, process.has_new_requests) = (Some((work, replica.steps(), true_wall_us)), false);
         if has_real_storage {
             drop(replica);
             self.advance_on_thread(node, now);
@@ -199,21 +203,23 @@ impl World {
         }
         replica.set_disk_full(is_full);
         small_margin_bytes.into_iter().for_each(|bytes| replica.set_small_margin(bytes));
-        let alarm_us = replica.advance(now, &ColdStore::new(&process.store.data, cold_percent, now_us));
+        let readings = Readings { now, suspended_us: 0, applied: None };
+        let store = ColdStore::new(&process.store.data, cold_percent, now_us);
+        let end = take_turn(&mut replica, || process.admission.borrow_mut(), readings, &store);
         drop(replica);
-        self.finish_work(node, alarm_us)
+        self.finish_work(node, end)
     }
 
     /// The replica has done the work of a turn. Its effects come when that has taken its time.
-    pub(super) fn finish_work(&mut self, node: NodeId, alarm_us: u64) -> CheckResult {
+    pub(super) fn finish_work(&mut self, node: NodeId, end: TurnEnd) -> CheckResult {
         self.machine_mut(node).last_turn_us = self.now_us;
         let (cpu, process) = (self.conditions.cpu, self.process(node));
         let (mut work, earlier_steps, began_us) = process.work.take().expect("only work that has begun ends");
         let mut replica = process.replica.borrow_mut();
-        (process.alarm_us, work.steps) = (alarm_us, replica.steps() - earlier_steps);
+        (process.alarm_us, work.requests, work.steps) =
+            (end.wake_us, end.admitted as _, replica.steps() - earlier_steps);
         process.slots = replica.slot_map().clone();
         let effects: Vec<_> = std::iter::from_fn(|| replica.poll_effect()).collect();
-        let nap_us = replica.batching_delay_us();
         drop(replica);
         effects.iter().filter(|effect| !is_report(effect)).for_each(|effect| work.add_effect(effect));
         self.take_marks(node);
@@ -222,10 +228,10 @@ impl World {
         let [mut took_us, mut busy_us] = [cpu.duration_us(&work); 2];
         if let Some(machine) = self.noise.as_mut().map(|noise| noise.machine(node)) {
             (took_us, busy_us) = (machine.stretched_us(took_us), busy_us * machine.slowdown);
-            machine.nap(nap_us, self.now_us);
+            machine.nap(end.batching_delay_us, self.now_us);
         }
         if cpu.reports_busy_time {
-            self.process(node).replica.borrow_mut().handle_busy(busy_us);
+            self.process(node).replica.borrow_mut().command(Command::Busy(busy_us));
         }
         self.meter.add(Turn { node, began_us: self.now_us, took_us, work });
         if took_us == 0 {
@@ -242,7 +248,7 @@ impl World {
     fn end_turn(&mut self, node: NodeId) -> CheckResult {
         let process = self.process(node);
         let effects = process.turn.take().expect("only a turn that has begun ends");
-        let has_input = !process.inputs.is_empty() || process.admission.has_more(is_saturated);
+        let has_input = !process.inputs.is_empty() || process.has_new_requests;
         let alarm_us = if has_input { 0 } else { process.alarm_us };
         self.set_alarm(node, alarm_us);
         self.carry_out_all(node, effects)?;
@@ -288,16 +294,12 @@ impl World {
             }
             Input::Disk(event) => event.deliver(replica),
             Input::Subscribers(input) => input.give(replica),
-            Input::Wait((waiter, keys)) => replica.handle_wait(waiter, keys),
-            Input::WalkStopped(rest) => replica.handle_walk_stopped(&rest),
-            Input::Message(from, message) => replica.handle_message(from, message),
-            Input::Unsent(to, message) => replica.handle_unsent(to, message),
-            Input::Arriving(from, read) => replica.handle_arriving(from, read),
-            Input::PeerLost(peer) => replica.handle_peer_lost(peer),
-            Input::Alive { asked_us } => replica.handle_alive(asked_us),
+            Input::Replica(input) => replica.handle(input),
+            Input::Command(command) => replica.command(command),
+            Input::Message(from, message) => replica.handle(skein_protocol::Input::Message(from, message)),
             Input::Saved(receipt) => {
                 process.awaits_receipt = false;
-                replica.handle_saved(receipt);
+                replica.handle(skein_protocol::Input::Saved(receipt));
             }
             Input::Applied(index) => replica.handle_applied(index),
             Input::Checkpointed(index) => replica.handle_checkpointed(index),
@@ -320,13 +322,11 @@ impl World {
                     replica.handle_walked(&chunk, data.walk(&chunk.walk, end, now_ms));
                 }
             }
-            Input::Tick(tick) => replica.tick(tick),
             Input::Mark => {
                 let shards = replica.slot_map().active().collect();
                 replica.make_mark(shards);
             }
             Input::Restore(step) => _ = replica.run_for_tool(*step),
-            Input::Claims(succession) => replica.hear_of_claims(&succession),
             Input::Resize(change) => _ = replica.change_roster(&change),
             Input::Move(order) => _ = replica.move_slots(order),
             Input::Export(number, export) => {
@@ -335,18 +335,11 @@ impl World {
             Input::HandOver => _ = replica.transfer_leadership(),
             Input::ConfirmNotRestored => {}
             Input::DepositSeal => _ = replica.deposit_seal(),
-            Input::Leave => replica.leave(),
-            Input::Promote => replica.promote(),
             Input::OperatorCommand => {
                 operator_command.into_iter().for_each(|operator_command| operator_command.give(replica))
             }
         }
     }
-}
-
-/// Only clients that pipeline thousands of requests are held back for that, and none is simulated.
-fn is_saturated(_: ShardId) -> bool {
-    false
 }
 
 fn is_report(effect: &Effect) -> bool {

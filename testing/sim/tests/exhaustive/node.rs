@@ -162,16 +162,19 @@ impl Nodes {
     fn run(&self, node: &Node, input: &Input) -> Reaction {
         let (mut replica, mut store, mut now) = (node.replica().clone(), node.store.clone(), node.now);
         match input {
-            Input::Message(from, message) => replica.handle_message(*from, message.clone()),
-            Input::Request(ticket, transaction, snapshots) => {
-                replica.handle_request(*ticket, attempt(transaction, snapshots, &replica.settings().slots))
+            Input::Message(from, message) => {
+                replica.handle(skein_protocol::Input::Message(*from, message.clone()))
             }
+            Input::Request(ticket, transaction, snapshots) => replica.handle(skein_protocol::Input::Submit(
+                *ticket,
+                attempt(transaction, snapshots, &replica.settings().slots),
+            )),
             Input::WitnessedRead(transaction) => {
                 let mut read = attempt(transaction, &[], &replica.settings().slots);
                 read.mark_witnessed();
-                replica.handle_request(Ticket::MAX, read)
+                replica.handle(skein_protocol::Input::Submit(Ticket::MAX, read))
             }
-            Input::PeerLost(peer) => replica.handle_peer_lost(*peer),
+            Input::PeerLost(peer) => replica.handle(skein_protocol::Input::PeerLost(*peer)),
             Input::Wait(us) => now = Now { monotonic_us: now.monotonic_us + us, wall_us: now.wall_us + us },
         }
         let (mut sends, mut events, mut replies) = (Vec::new(), Vec::new(), Vec::new());
@@ -184,7 +187,7 @@ impl Nodes {
                     Effect::Send(to, message) => {
                         sends.push((to, Kept::new(Input::Message(node.id, message))))
                     }
-                    Effect::Save(save) => replica.handle_saved(save.done()),
+                    Effect::Save(save) => replica.handle(skein_protocol::Input::Saved(save.done())),
                     Effect::Apply { index, deliveries, .. } => {
                         for delivery in deliveries {
                             let writes = delivery.apply(&store).expect("the verdict stands").into_iter();

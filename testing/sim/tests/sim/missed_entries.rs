@@ -1,7 +1,7 @@
 //! A blocked reader gets the entries that are removed before it has read them, and no other reader does.
 
 use skein_data::{Answer, Keep, NewId, Op, Step, StreamId, StreamOp, Transaction, Trim, Want};
-use skein_protocol::Prepared;
+use skein_protocol::{Command, Prepared};
 use skein_sim::sessions::{Connection, Sessions};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -17,7 +17,7 @@ const TRIM: Trim = Trim { keep: Keep::Newest(0), lazy_limit: None };
 fn after_removal(removal: Op, writer: &str) -> UncheckedCluster {
     let mut cluster = UncheckedCluster::new(settings(2));
     let awaited = (key(&settings(2).slots, 0).name, Want::EntryAfter(StreamId::MIN));
-    cluster.replica(nodes(0, "b")[0]).handle_wait(1, vec![awaited]);
+    cluster.replica(nodes(0, "b")[0]).command(Command::Wait(1, vec![awaited]));
     cluster.run(10);
     for op in [add(None), removal] {
         assert!(matches!(cluster.ask(nodes(0, writer)[0], &[0], op, 40), Some(Answer::Committed(_))));

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use skein_data::{Answer, Op, Output, Step, Transaction};
-use skein_protocol::{Message, MoveOrder, Prepared, Routing};
+use skein_protocol::{Input, Message, MoveOrder, Prepared, Routing};
 
 use crate::cluster::settings;
 use crate::unchecked::{UncheckedCluster, key, nodes};
@@ -20,7 +20,7 @@ fn move_slots(cluster: &mut UncheckedCluster) {
 
 fn lose_the_links_of_shard_2(cluster: &mut UncheckedCluster) {
     for node in [nodes(0, "abc"), nodes(1, "abc")].concat() {
-        nodes(2, "abc").into_iter().for_each(|peer| cluster.replica(node).handle_peer_lost(peer));
+        nodes(2, "abc").into_iter().for_each(|peer| cluster.replica(node).handle(Input::PeerLost(peer)));
     }
 }
 

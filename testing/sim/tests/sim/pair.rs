@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use skein_data::{Key, MapStore, Op, Record, SlotMap, Step, Transaction, Value};
 use skein_protocol::{
-    Effect, Event, Evidence, Message, NodeId, Now, Origin, Prepared, Replica, Save, Settings, Stored,
+    Effect, Event, Evidence, Input, Message, NodeId, Now, Origin, Prepared, Replica, Save, Settings, Stored,
 };
 
 /// Each shard has one replica. The second's wall clock is this far ahead, so its timestamps win.
@@ -81,7 +81,7 @@ impl Pair {
         let transaction = Transaction { steps: steps.collect(), token: None };
         let mut request = Prepared::new(transaction, &SlotMap::even(2));
         request.mark_shared(|| starts);
-        self.nodes[0].replica.handle_request(self.now_us, request);
+        self.nodes[0].replica.handle(Input::Submit(self.now_us, request));
     }
 
     /// Starts the first shard on `disk` a minute later, and makes an unsafe recovery if there is an `origin`.
@@ -123,13 +123,13 @@ impl Pair {
                 disk.hard = save.hard;
                 disk.blocks.truncate(save.after.index as usize);
                 disk.blocks.extend(save.blocks.iter().cloned());
-                replica.handle_saved(save.done());
+                replica.handle(Input::Saved(save.done()));
             }
             match self.held.as_mut().filter(|_| shard == 1) {
                 Some(held) => held.extend(sent),
                 None => sent
                     .into_iter()
-                    .for_each(|sent| self.nodes[1 - shard].replica.handle_message(id(shard), sent)),
+                    .for_each(|sent| self.nodes[1 - shard].replica.handle(Input::Message(id(shard), sent))),
             }
         }
     }
@@ -137,7 +137,7 @@ impl Pair {
     /// Runs until the second shard has applied the append, and no further, so that it still remembers the decision.
     pub fn decide(&mut self) {
         let held = self.held.take().into_iter().flatten();
-        held.for_each(|message| self.nodes[0].replica.handle_message(id(1), message));
+        held.for_each(|message| self.nodes[0].replica.handle(Input::Message(id(1), message)));
         for _ in 0..3_000 {
             self.run(1);
             if self.nodes[1].store.contains_key(&key(1)) {

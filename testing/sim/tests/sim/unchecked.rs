@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use skein_data::{Answer, Key, MapStore, Op, Output, Record, SlotMap, Step, Transaction};
 use skein_protocol::{
-    Checkpoint, Effect, Event, Message, NodeId, Now, Origin, Prepared, Replica, Settings, Status, Stored,
+    Checkpoint, Effect, Event, Input, Message, NodeId, Now, Origin, Prepared, Replica, Settings, Status,
+    Stored,
 };
 
 type Store = BTreeMap<Key, Record>;
@@ -168,7 +169,7 @@ impl UncheckedCluster {
 
     pub fn submit(&mut self, delegate: NodeId, request: Prepared) -> u64 {
         let ticket = self.now_us;
-        self.replica(delegate).handle_request(ticket, request);
+        self.replica(delegate).handle(Input::Submit(ticket, request));
         ticket
     }
 
@@ -189,7 +190,7 @@ impl UncheckedCluster {
             self.now_us += 1_000;
             for (from, to, message) in std::mem::take(&mut self.in_flight) {
                 if !self.isolated.contains(&from) && !self.isolated.contains(&to) && !(self.loses)(&message) {
-                    self.replica(to).handle_message(from, message);
+                    self.replica(to).handle(Input::Message(from, message));
                 }
             }
             Vec::from_iter(self.nodes.keys().copied()).into_iter().for_each(|node| self.turn(node));
@@ -227,7 +228,7 @@ impl UncheckedCluster {
                     log.blocks.extend(save.blocks.iter().cloned());
                     log.blocks.drain(..(save.base.index - log.base.index) as usize);
                     (log.base, log.hard) = (save.base, save.hard);
-                    replica.handle_saved(save.done());
+                    replica.handle(Input::Saved(save.done()));
                 }
                 Effect::Apply { index, deliveries, .. } => {
                     for delivery in deliveries {

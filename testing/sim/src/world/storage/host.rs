@@ -16,9 +16,7 @@ pub(in crate::world) enum HostCall {
     /// The log and the store are open.
     Loaded(Box<Started>),
     /// The replica has done the work of a turn, and wants the next at this time.
-    Advanced {
-        alarm_us: u64,
-    },
+    Advanced(skein_protocol::TurnEnd),
     Post(Event),
     Admit(Vec<(Ticket, Prepared)>),
     Refuse(Ticket, Refusal),

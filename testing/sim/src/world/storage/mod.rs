@@ -18,7 +18,9 @@ use std::time::Duration;
 use skein_data::ShardId;
 use skein_disk::{Disk, Event, Host, Prefetcher, Transfer};
 use skein_env::sim::{self, Simulation};
-use skein_protocol::{Checkpoint, Effect, Index, Message, NodeId, Now, Position, Prepared, Status, Ticket};
+use skein_protocol::{
+    Checkpoint, Effect, Index, Message, NodeId, Now, Position, Prepared, Readings, Status, Ticket, take_turn,
+};
 use skein_storage::{DataDir, Reader};
 use tracing::subscriber::DefaultGuard;
 
@@ -152,14 +154,15 @@ impl World {
     pub(super) fn answer_call(&mut self, node: NodeId, call: HostCall) -> CheckResult {
         match call {
             HostCall::Loaded(started) => self.on_loaded(node, *started)?,
-            HostCall::Advanced { alarm_us } => {
-                self.after_advance(node);
-                self.finish_work(node, alarm_us)?;
+            HostCall::Advanced(end) => {
+                let opened = self.runtime(node).opened();
+                opened.awaited = opened.awaited.filter(|_| end.awaits_store);
+                self.finish_work(node, end)?;
             }
             HostCall::Post(event) => self.on_disk_event(node, event)?,
             HostCall::Admit(requests) => {
                 let now_us = self.now_us;
-                self.process(node).admission.push(requests, now_us);
+                self.process(node).queue_requests(requests, now_us);
                 self.deliver_input(node, Input::Admitted)?;
             }
             HostCall::Refuse(ticket, refusal) => self.carry_out(node, Effect::Reply(ticket, Err(refusal)))?,
@@ -177,25 +180,20 @@ impl World {
 
     /// Lets the replica work, on a thread, because it may have to wait for its store.
     pub(super) fn advance_on_thread(&mut self, node: NodeId, now: Now) {
+        let admission = self.process(node).admission.clone();
         let (replica, runtime) = (self.process(node).replica.clone(), self.runtime(node));
         let (host, disk) = (runtime.host.clone(), runtime.opened().disk.clone());
         let applied = disk.borrow().applied();
         runtime.opened().awaited = Some(applied);
         self.spawn(node, move || {
             let mut replica = replica.borrow_mut();
-            replica.handle_applied(applied);
-            let alarm_us = replica.advance(now, &*disk.borrow_mut());
+            let readings = Readings { now, suspended_us: 0, applied: Some(applied) };
+            let end = take_turn(&mut replica, || admission.borrow_mut(), readings, &*disk.borrow_mut());
             *host.status.lock() = Some(replica.status());
             host.leads.store(replica.leads(), Relaxed);
             host.state.space.is_shard_full.store(replica.is_shard_full(), Relaxed);
-            host.call(HostCall::Advanced { alarm_us });
+            host.call(HostCall::Advanced(end));
         });
-    }
-
-    fn after_advance(&mut self, node: NodeId) {
-        let awaits_store = self.process(node).replica.borrow().awaits_store();
-        let opened = self.runtime(node).opened();
-        opened.awaited = opened.awaited.filter(|_| awaits_store);
     }
 
     /// Hurries the store if the replica waits for it, as a server does at the end of a turn.

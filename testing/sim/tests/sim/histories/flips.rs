@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use skein_data::{Answer, Key, MapChanges, Op, Output, SlotMap, Step, Transaction};
-use skein_protocol::{Message, MoveOrder, NodeId, Prepared, Role, Routing, Settings};
+use skein_protocol::{Command, Message, MoveOrder, NodeId, Prepared, Role, Routing, Settings};
 
 use super::{A, write};
 use crate::cluster::settings;
@@ -61,7 +61,7 @@ fn leave_in_doubt(
 fn start_empty(cluster: &mut UncheckedCluster, shard: u16, moves: &MapChanges) {
     for node in nodes(shard, "abc") {
         cluster.start_on(node, Disk::default());
-        cluster.replica(node).require_moves(moves.clone());
+        cluster.replica(node).command(Command::RequireMoves(moves.clone()));
         cluster.replica(node).initialize(2);
     }
 }
@@ -158,7 +158,7 @@ fn a_target_keeps_its_rows_if_the_sources_leader_has_missed_the_command() {
     cluster.start_on(A, Disk::default());
     for node in nodes(0, "bc") {
         cluster.start_on(node, before.disk(node));
-        cluster.replica(node).require_moves(moves.clone());
+        cluster.replica(node).command(Command::RequireMoves(moves.clone()));
         cluster.replica(node).unsafe_recover(2, [A.replica].into_iter().collect());
     }
     cluster.run(3_000);
