@@ -2,7 +2,7 @@
 
 use skein_sim::world::Conditions;
 
-use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 /// A leader that is this slow serves about one and a half such clients in a millisecond.
 const SLOWDOWN: usize = 32;
@@ -69,4 +69,20 @@ fn a_surge_leaves_no_backlog() -> TestResult {
 fn a_burst_that_can_be_served_in_time_is_not_shed() -> TestResult {
     let longest_ms = longest_ms(serve(2_000, |ms| if ms == 500 { 600 } else { 1 })?.iter());
     ensure(longest_ms.is_some_and(|ms| ms > 200), longest_ms)
+}
+
+/// The delegate could take up the whole flood before its first answer.
+#[test]
+fn a_flood_waits_in_admission_while_its_shard_has_enough_in_flight() -> TestResult {
+    let (mut cluster, delegate) = (TestCluster::new(settings(2))?, node("s0a")?);
+    cluster.call("s0a", "set x1 a")?;
+    let tickets = (0..5_000).map(|at| cluster.ask("s0a", &format!("set k{at}x1 a")));
+    let (tickets, mut most) = (tickets.collect::<Result<Vec<_>, _>>()?, 0);
+    for _ in 0..2_000 {
+        cluster.run(DELAY_US / 2)?;
+        cluster.lines.clear();
+        most = most.max(cluster.world.status(delegate).ok_or("it has stopped")?.requests);
+    }
+    ensure((2_048..2_048 + skein_protocol::TURN_REQUESTS).contains(&most), most)?;
+    ensure(tickets.iter().all(|&ticket| cluster.world.reply(ticket).is_some()), "one was never answered")
 }
