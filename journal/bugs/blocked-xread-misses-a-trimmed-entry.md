@@ -30,7 +30,7 @@ the storing of a collection, as by `RESTORE … REPLACE`. `GETEX` cannot change 
 ## Readers that cannot be answered from the past
 
 `XREADGROUP` writes. And a result of one stream cannot say that the reader's other streams had nothing at that instant. So these must really go first.
-A part that could remove a stream's newest entry now [waits at the leader](../../crates/protocol/src/delivery/removals.rs) while a reader of that stream is awake, or about to be woken. It has no timestamp yet, so it holds no lock there.
+A part that could remove a stream's newest entry now waits at the leader while a reader of that stream is awake, or about to be woken. It has no timestamp yet, so it holds no lock there.
 
 That costs the removal its readers' attempts, or up to two stall timeouts, which are 24 ms on a calm shard. A part of several shards waits for one. A leader lets parts wait for a tenth of its time at most, after a first half second.
 In the simulator, 1,500 of `XADD … MAXLEN 1` beside five readers took 13.9 s in place of 12.0 s.

@@ -65,7 +65,7 @@ pub enum Dating {
     Needed(Precision),
     /// It has voted with a date, so the moment at which the transaction takes effect has passed.
     Done,
-    /// It waits until all have their locks before it says more, so no shard may be dated yet. It needs level 3.
+    /// It waits until all have their locks before it says more, so no shard may be dated yet. Only release 0.3.0 says this.
     Later,
 }
 

@@ -39,6 +39,10 @@ struct Held {
 }
 
 impl HeldPolls {
+    pub fn listeners(&self) -> impl Iterator<Item = NodeId> {
+        self.held.keys().map(|(listener, _)| *listener)
+    }
+
     pub fn hold(
         &mut self,
         from: NodeId,

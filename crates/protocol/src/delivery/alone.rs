@@ -112,7 +112,7 @@ impl Scheduler {
             && let Some(run) = self.certify(id, Run::Vote(timestamp), store, env)
         {
             self.throttle.charge(run.cost.total_bytes(), env.cx);
-            self.run_without_vote(id, self.open[&id].needs_date(&run, env.cx), store, env);
+            self.run_without_vote(id, self.open[&id].needs_date(&run), store, env);
         }
     }
 

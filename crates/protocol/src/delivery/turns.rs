@@ -74,6 +74,13 @@ impl Turns {
         self.lines.is_empty()
     }
 
+    /// The delegates of all that waits in a line.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.lines.values().flat_map(|line| {
+            line.waiters.keys().map(|(node, _)| *node).chain(line.writers.iter().map(|(node, _)| *node))
+        })
+    }
+
     /// Keeps a request until the end of a turn, or else gives it back.
     pub fn screen(&mut self, from: NodeId, request: Request, cx: &mut Context) -> Option<Request> {
         let Request::Part { destinations, part, .. } = &request else { return Some(request) };

@@ -65,8 +65,6 @@ struct Line {
     stock: Stock,
     /// Of each consumer group that has waiters.
     groups: BTreeMap<Blob, Stock>,
-    /// Of a stream, at the last look.
-    last_id: StreamId,
     /// It has been written since.
     is_written: bool,
     needs_look: bool,
@@ -169,7 +167,6 @@ impl Line {
 
     /// Those who should be woken now.
     fn choose(&mut self, offer: Option<Offer>) -> Vec<Who> {
-        self.last_id = if let Some(Offer::ToRead(last_id)) = offer { last_id } else { StreamId::MIN };
         let sleepers = |places: Range<_>| self.asleep.range(places).map(|(_, who)| who);
         if let Some(Offer::ToTake(want, elements)) = offer {
             return self.stock.choose(elements, self.awake.len(), sleepers(places(want)));
@@ -291,9 +288,9 @@ impl AwaitedKeys {
         self.lines.keys()
     }
 
-    /// That of an awaited stream, at the last look.
-    pub fn last_id(&self, key: &Blob) -> Option<StreamId> {
-        Some(self.lines.get(key)?.last_id)
+    /// The node of each waiter.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.lines.values().flat_map(|line| line.waiters.keys()).map(|(node, _)| *node)
     }
 
     pub fn on_lost(&mut self, node: NodeId) {

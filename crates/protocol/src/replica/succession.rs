@@ -19,8 +19,7 @@ impl Replica {
         if std::mem::take(&mut group.succession.is_news)
             && let Some((ballot, heir)) = group.handed_over()
         {
-            let mut others =
-                scheduler.as_ref().map(|old| old.unanswered_delegates(cx.me)).unwrap_or_default();
+            let mut others = scheduler.as_ref().map(|old| old.waiting_nodes(cx.me)).unwrap_or_default();
             others.extend(directory.partners(cx).map(|shard| directory.leader(shard)));
             others.extend(cx.peers().filter(|peer| peer.replica != heir));
             others.into_iter().for_each(|node| cx.send(node, Routing::HandedOver(ballot, heir)));

@@ -378,7 +378,7 @@ impl Replica {
             self.mover.stop(cx);
             cx.shard_clock.step_down(cx.monotonic_us);
             // These would otherwise notice the change only by a timeout. Once they find a leader, they ask it again.
-            for delegate in old.unanswered_delegates(cx.me) {
+            for delegate in old.waiting_nodes(cx.me) {
                 if !group.leads_or_campaigns() {
                     cx.send(delegate, Routing::NotLeader(group.known_leader()));
                 } else if !self.leader_queries.contains(&delegate) {

@@ -16,6 +16,8 @@ const TWO_COUNTERS: &str =
 struct Crowd {
     cluster: TestCluster,
     source: &'static str,
+    /// The nodes that take their orders.
+    delegates: &'static [&'static str],
     /// Each buyer's open order, and when it was sent.
     open: Vec<(Ticket, u64)>,
     /// Each answered order's buyer, number and wait.
@@ -29,7 +31,7 @@ impl Crowd {
             cluster.ask("s0a", &preparation.replace("wallet", &wallet(buyer)))?;
         }
         cluster.run(20 * DELAY_US + buyers as u64 * DELAY_US)?;
-        let mut crowd = Self { cluster, source, open: Vec::new(), answers: Vec::new() };
+        let mut crowd = Self { cluster, source, delegates: &NODES, open: Vec::new(), answers: Vec::new() };
         crowd.open = (0..buyers).map(|buyer| crowd.order(buyer)).collect::<TestResult<_>>()?;
         Ok(crowd)
     }
@@ -37,7 +39,8 @@ impl Crowd {
     fn order(&mut self, buyer: usize) -> TestResult<(Ticket, u64)> {
         let keys = ["n0".to_owned(), wallet(buyer), "n1".to_owned()];
         let is_up = |name: &&str| node(name).is_ok_and(|id| self.cluster.world.status(id).is_some());
-        let delegate = NODES.into_iter().cycle().skip(buyer).find(is_up).ok_or("no node is up")?;
+        let delegate =
+            self.delegates.iter().copied().cycle().skip(buyer).find(is_up).ok_or("no node is up")?;
         Ok((self.cluster.eval(delegate, self.source, &keys)?, self.cluster.world.now_us()))
     }
 
@@ -337,4 +340,23 @@ fn a_decider_does_not_count_the_vote_of_a_deposed_leader() -> TestResult {
     cluster.run(700 * DELAY_US)?;
     ensure(cluster.world.reply(late).is_some() && cluster.number(late).is_none(), cluster.world.reply(late))?;
     Ok(cluster.world.check_history()?)
+}
+
+/// Its node has no other request at that shard, and would not hear of the new leader before it resends.
+#[test]
+fn a_write_that_waits_for_the_end_of_a_turn_follows_a_transfer_of_leadership() -> TestResult {
+    let mut has_waited = false;
+    for (moment, shard) in (600..610).flat_map(|moment| [(moment, 0), (moment, 1)]) {
+        let mut crowd = Crowd::new(TWO_COUNTERS, 24, "set wallet 900")?;
+        crowd.delegates = &NODES[..8];
+        crowd.run(moment, true)?;
+        let write = crowd.cluster.ask(NODES[8], &format!("add n{shard} 1"))?;
+        let waits = crowd.times(Mark::AwaitedTurnsEnd);
+        crowd.cluster.run(3 * DELAY_US / 2)?;
+        has_waited |= crowd.times(Mark::AwaitedTurnsEnd) > waits;
+        crowd.cluster.world.transfer_leadership(node(&format!("s{shard}a"))?);
+        crowd.run(40, false)?;
+        ensure(crowd.cluster.world.reply(write).is_some(), ("the write still waits", moment, shard))?;
+    }
+    ensure(has_waited, "no write waited for a turn")
 }

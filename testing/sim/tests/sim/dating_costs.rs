@@ -16,8 +16,8 @@ fn a_date_costs_a_block_of_two_shards_three_delays_and_a_queue_at_one_key_none()
         ("append seat0 a, set x1 a", 1, 6),
         ("get seat0, get seat1, set x1 a", 1, 6),
         ("get seat0, get seat1, set new0 a for 900000, set new1 a for 900000", 1, 6),
-        // Two shards that give short lifetimes first tell each other of their locks.
-        ("get seat0, get seat1, set new0 a for 900, set new1 a for 900", 1, 7),
+        ("get seat0, get seat1, set new0 a for 900, set new1 a for 900", 1, 6),
+        ("set new0 a for 900, set new1 a for 900", 1, 3),
         ("ttl seat0, ttl seat1, set x1 a", 1, 6),
         ("set new0 a for 900, pttl new0, set x1 a", 1, 6),
         // The other shard is dated after the reference.

@@ -1,7 +1,7 @@
-//! Neither a suspended machine nor a wait for its turn shortens what a transaction has given a key or a token.
+//! A TTL starts between its request and its reply, and a suspended machine shortens neither that nor the life of a token.
 
 use skein_data::{Answer, Deadline, ExpiryOp, Key, Op, Output, Step, Token, TokenUse, Transaction};
-use skein_protocol::{Prepared, Settings};
+use skein_protocol::{Prepared, Settings, Ticket};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::unchecked::{UncheckedCluster, key, nodes};
@@ -60,74 +60,87 @@ fn a_write_that_has_waited_for_suspended_machines_does_not_look_new() {
     }
 }
 
-/// Holds back one link of a block that gives a lifetime, and reads `unwritten` late in that wait.
-fn check_lifetime_counts_from_turn(
-    sold_for: &str,
-    held: [&str; 2],
-    (reader, unwritten): (&str, &str),
+const TTL_MS: u64 = 2_000;
+
+/// `send` gives `seat0` its TTL, and makes that request wait for at least `waits_ms`. The key must end [`TTL_MS`] after a moment between
+/// the request and the reply. It is read every millisecond from before the first such end to after the last.
+fn check_ttl_starts_in_between(
+    waits_ms: u64,
+    send: impl Fn(&mut TestCluster) -> TestResult<Ticket>,
 ) -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     cluster.call("s0a", "set old0 a for 900000, set old1 a for 900000")?;
-    for from in held {
-        cluster.world.hold(node(from)?, node("s1a")?, 60 * DELAY_US);
+    let ticket = send(&mut cluster)?;
+    cluster.wait_for(ticket)?;
+    let (took_us, answered_us) = (cluster.committed_after_us(ticket)?, cluster.world.now_us());
+    let asked = cluster.lines.iter().find(|line| line.text.starts_with(&format!("is asked #{ticket}:")));
+    let asked_us = asked.ok_or("it was never asked")?.at_us;
+    ensure(took_us >= waits_ms * 1_000, ("it has not waited", took_us))?;
+    cluster.run(asked_us + TTL_MS * 1_000 - 10 * DELAY_US - answered_us)?;
+    // A change of leader adds a message delay, and the shard counts whole milliseconds.
+    let (first_us, last_us) = (asked_us + TTL_MS * 1_000, asked_us + took_us + TTL_MS * 1_000 + 2 * DELAY_US);
+    let mut reads = Vec::new();
+    while cluster.world.now_us() < last_us + 10 * DELAY_US {
+        reads.push((cluster.world.now_us(), cluster.ask("s1c", "get seat0")?));
+        cluster.run(DELAY_US)?;
     }
-    let block = cluster.ask("s0b", &format!("set seat0 ann for 50, set sold1 a{sold_for}"))?;
-    cluster.run(55 * DELAY_US)?;
-    assert_eq!(cluster.call(reader, &format!("get {unwritten}"))?, [Output::Nil]);
-    cluster.wait_for(block)?;
-    ensure(cluster.left_ms("s0a", "seat0")? > 35, "a lifetime that began before its block took effect")
+    for (sent_us, read) in reads {
+        let is_gone = cluster.wait_for(read)? == [Output::Nil];
+        ensure(
+            !is_gone || sent_us + cluster.committed_after_us(read)? >= first_us,
+            ("it has ended early", sent_us),
+        )?;
+        ensure(is_gone || sent_us <= last_us, ("it has ended late", sent_us))?;
+    }
+    Ok(())
+}
+
+fn hold(cluster: &mut TestCluster, from: &[&str], to: &str) -> TestResult {
+    from.iter().try_for_each(|from| Ok(cluster.world.hold(node(from)?, node(to)?, 60 * DELAY_US)))
 }
 
 #[test]
-fn a_lifetime_does_not_run_while_its_block_waits_for_another_shards_proposal() -> TestResult {
-    check_lifetime_counts_from_turn("", ["s0a", "s0b"], ("s0a", "seat0"))
-}
-
-#[test]
-fn a_lifetime_does_not_run_while_only_another_shard_waits() -> TestResult {
-    check_lifetime_counts_from_turn("", ["s0a", "s0c"], ("s1a", "sold1"))
-}
-
-/// Both leaders want to vote last.
-#[test]
-fn a_lifetime_does_not_run_while_another_shard_waits_that_gives_one_too() -> TestResult {
-    check_lifetime_counts_from_turn(" for 500", ["s0a", "s0c"], ("s1a", "sold1"))
-}
-
-/// Without a further round, each would be dated at the start of its span.
-#[test]
-fn nor_if_both_renew_a_lifetime() -> TestResult {
-    check_lifetime_counts_from_turn(" for 500, get old0, get old1", ["s0a", "s0c"], ("s1a", "sold1"))
-}
-
-/// The shard that it has read may decide it last, and needs the other's vote for that.
-#[test]
-#[should_panic(expected = "a lifetime that began before")]
-fn a_scripts_lifetime_does_not_run_while_its_decider_waits() {
-    let left_ms = || {
-        let mut cluster = TestCluster::new(settings(2))?;
-        let source = "redis.call('SET', KEYS[1], 'ann', 'PX', 50) return redis.call('INCR', KEYS[2])";
-        for from in ["s0a", "s0b", "s0c"] {
-            cluster.world.hold(node(from)?, node("s1a")?, 30 * DELAY_US);
+fn a_ttl_starts_between_request_and_reply_if_its_block_waits_for_another_shard() -> TestResult {
+    for held in [["s0a", "s0b"], ["s0a", "s0c"]] {
+        for rest in ["", " for 500", " for 500, get old0, get old1"] {
+            check_ttl_starts_in_between(55, |cluster| {
+                hold(cluster, &held, "s1a")?;
+                cluster.ask("s0b", &format!("set seat0 ann for {TTL_MS}, set sold1 a{rest}"))
+            })?;
         }
-        let script = cluster.eval("s1b", source, &["seat0", "sold1"].map(String::from))?;
-        cluster.run(25 * DELAY_US)?;
-        assert_eq!(cluster.call("s1a", "get sold1")?, [Output::Nil]);
-        cluster.wait_for(script)?;
-        cluster.left_ms("s0a", "seat0")
-    };
-    assert!(left_ms().unwrap() > 35, "a lifetime that began before its script took effect");
+    }
+    Ok(())
 }
 
 #[test]
-fn a_lifetime_does_not_run_while_its_write_waits_for_a_lock() -> TestResult {
-    let mut cluster = TestCluster::new(settings(2))?;
-    cluster.ask("s0b", "set seat0 bob, set sold1 a")?;
-    cluster.run(3 * DELAY_US / 2)?;
-    for from in ["s1a", "s1b", "s1c"] {
-        cluster.world.hold(node(from)?, node("s0a")?, 40 * DELAY_US);
+fn and_if_its_script_waits_for_its_decider() -> TestResult {
+    let source =
+        format!("redis.call('SET', KEYS[1], 'ann', 'PX', {TTL_MS}) return redis.call('INCR', KEYS[2])");
+    check_ttl_starts_in_between(55, |cluster| {
+        hold(cluster, &["s0a", "s0b", "s0c"], "s1a")?;
+        cluster.eval("s1b", &source, &["seat0", "sold1"].map(String::from))
+    })
+}
+
+#[test]
+fn and_if_its_write_waits_for_a_lock() -> TestResult {
+    check_ttl_starts_in_between(20, |cluster| {
+        cluster.ask("s0b", "get seat0, set sold1 a")?;
+        cluster.run(3 * DELAY_US / 2)?;
+        hold(cluster, &["s1a", "s1b", "s1c"], "s0a")?;
+        cluster.ask("s0c", &format!("set seat0 ann for {TTL_MS}"))
+    })
+}
+
+#[test]
+fn and_if_its_leader_dies() -> TestResult {
+    for (steps, after_us) in ["", ", set sold1 a"].into_iter().flat_map(|it| [(it, 500), (it, 1_500)]) {
+        check_ttl_starts_in_between(0, |cluster| {
+            let ticket = cluster.ask("s1b", &format!("set seat0 ann for {TTL_MS}{steps}"))?;
+            cluster.run(after_us)?;
+            cluster.world.crash(node("s0a")?, 0);
+            Ok(ticket)
+        })?;
     }
-    cluster.call("s0c", "set seat0 ann for 30")?;
-    let left_ms = cluster.left_ms("s0a", "seat0")?;
-    ensure(left_ms > 20, left_ms)
+    Ok(())
 }

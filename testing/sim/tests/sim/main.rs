@@ -38,6 +38,7 @@ mod heirs;
 mod histories;
 mod hot_accounts;
 mod idle;
+mod idle_listeners;
 mod initialization;
 mod instants;
 mod job_queues;

@@ -1,4 +1,5 @@
-//! A blocked reader gets the entries that are removed before it has read them, and no other reader does.
+//! A blocked `XREAD` of one stream gets the entries that are removed before it has read them, and no later reader does.
+//! Other readers may miss them, and then get the next. No writer waits for a reader.
 
 use skein_data::{Answer, Keep, NewId, Op, Step, StreamId, StreamOp, Transaction, Trim, Want};
 use skein_protocol::{Command, Prepared};
@@ -53,15 +54,6 @@ fn a_reader_that_came_after_the_removal_gets_nothing() {
     assert_eq!(entries(&mut after_removal(Op::Delete, "a"), 9), 0);
 }
 
-#[test]
-#[should_panic(expected = "the reader has missed it")]
-fn a_blocked_reader_gets_a_removed_entry_from_a_new_leader() {
-    let mut cluster = after_removal(Op::Delete, "a");
-    cluster.restart(nodes(0, "a")[0]);
-    cluster.run(1_000);
-    assert_eq!(entries(&mut cluster, 1_100), 1, "the reader has missed it");
-}
-
 /// Clients of two shards. Shard 0 has `{b}`, with a stream and its group, and shard 1 has `{a}`.
 struct Clients {
     cluster: TestCluster,
@@ -112,58 +104,90 @@ fn check_reader_gets_first_entry(read: &str, writes: &[&str]) -> TestResult {
     Ok(())
 }
 
+/// The payload is a set with one member.
+const RESTORE: &str = r#"RESTORE {b} 0 "\x02\x01\x01\x6d\x09\x00\x16\x0e\xe7\x9b\xb4\x00\xc6\x01" REPLACE"#;
+
+const REMOVALS: [&str; 16] = [
+    "XTRIM {b} MAXLEN 0",
+    "XTRIM {b} MINID 2",
+    "XDEL {b} 1-1",
+    "DEL {b}",
+    "SET {b} text EX 9",
+    "EXPIRE {b} 0",
+    "XADD {b} MAXLEN 1 2-1 f second",
+    "XADD {b} MINID 2 2-1 f second",
+    "EXPIREAT {b} 1",
+    "PEXPIREAT {b} 0",
+    "PEXPIRE {b} 1",
+    "SET {b} text EXAT 1",
+    "SET {b} text XX",
+    RESTORE,
+    "FLUSHALL",
+    "DEL {a} {b}",
+];
+
 #[test]
-fn every_kind_of_reader_gets_an_entry_that_the_next_command_removes() -> TestResult {
-    for removal in [
-        "XTRIM {b} MAXLEN 0",
-        "XTRIM {b} MINID 2",
-        "XDEL {b} 1-1",
-        "DEL {b}",
-        "SET {b} text EX 9",
-        "EXPIRE {b} 0",
-        "XADD {b} MAXLEN 1 2-1 f second",
-        "XADD {b} MINID 2 2-1 f second",
-    ] {
-        for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
-            check_reader_gets_first_entry(read, &[ADD, removal])?;
+fn a_reader_of_one_stream_gets_an_entry_that_the_next_command_removes() -> TestResult {
+    REMOVALS.into_iter().try_for_each(|removal| check_reader_gets_first_entry(ONE_STREAM, &[ADD, removal]))
+}
+
+/// Whether or not it misses the entry that `harm` adds and removes, a reader gets one reply. That has an entry, or says that its key has changed.
+fn check_reader_goes_on(read: &str, harm: impl Fn(&mut Clients) -> TestResult) -> TestResult {
+    let mut clients = Clients::new()?;
+    let reader = clients.send("s1b", &[read], 30)?;
+    harm(&mut clients)?;
+    clients.send("s1c", &["TYPE {b}"], 1_200)?;
+    let kind = clients.send("s1c", &["TYPE {b}"], 30)?;
+    let is_stream = clients.sessions.replies(kind)[0].text == "+stream";
+    let renewal = if is_stream { "PING" } else { "DEL {b}" };
+    clients.send("s1c", &[renewal, "XADD {b} 3-1 f last"], 100)?;
+    let is_right = |text: &str| match text.starts_with('-') {
+        true => !is_stream && ["-WRONGTYPE", "-NOGROUP", "-UNBLOCKED"].iter().any(|it| text.starts_with(it)),
+        false => ["first", "second", "last"].iter().any(|entry| text.contains(entry)),
+    };
+    let replies = clients.sessions.replies(reader);
+    ensure(matches!(replies, [reply] if is_right(&reply.text)), (read, replies))
+}
+
+#[test]
+fn a_reader_that_misses_a_removed_entry_gets_the_next() -> TestResult {
+    let behind = [&["XADD {b}3 * f v", "XTRIM {b}3 MAXLEN 0"].repeat(60)[..], &[ADD, "DEL {b}"]].concat();
+    // The simulator's check of expiry knows no Unix times.
+    let removals = REMOVALS.into_iter().filter(|removal| !removal.contains("AT "));
+    let mut writes = Vec::from_iter(removals.map(|removal| vec![ADD, removal]));
+    writes.extend([
+        behind,
+        vec![
+            "EVAL \"redis.call('XADD', '{b}', '1-1', 'f', 'first')\" 0",
+            "EVAL \"redis.call('DEL', '{b}')\" 0",
+        ],
+        vec![ADD, "XADD {b} 2-1 f second", "XTRIM {b} MAXLEN 1"],
+        vec![ADD, "RENAME {b} {b}x"],
+        vec!["SADD {b}set m", ADD, "COPY {b}set {b} REPLACE"],
+    ]);
+    for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
+        for writes in &writes {
+            check_reader_goes_on(read, |clients| clients.send("s0b", writes, 0).map(drop))?;
         }
     }
     Ok(())
 }
 
 #[test]
-fn every_kind_of_reader_gets_an_entry_of_a_stream_that_expires_at_once() -> TestResult {
-    for removal in ["EXPIREAT {b} 1", "PEXPIREAT {b} 0", "PEXPIRE {b} 1", "SET {b} text EXAT 1"] {
-        for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
-            check_reader_gets_first_entry(read, &[ADD, removal])?;
+fn so_does_one_that_misses_it_through_a_pause_or_a_failover() -> TestResult {
+    for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
+        for writes in [[ADD, "XTRIM {b} MAXLEN 0"], ["PEXPIRE {b} 30", ADD]] {
+            for fails_over in [false, true] {
+                check_reader_goes_on(read, |clients| {
+                    clients.cluster.world.pause(node("s1b")?, 100 * DELAY_US);
+                    clients.time_ms(&writes, 20)?;
+                    if fails_over {
+                        clients.cluster.world.crash(node("s0a")?, 0);
+                    }
+                    Ok(())
+                })?;
+            }
         }
-    }
-    Ok(())
-}
-
-#[test]
-fn every_kind_of_reader_gets_an_entry_of_a_stream_that_a_conditional_set_replaces() -> TestResult {
-    for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
-        check_reader_gets_first_entry(read, &[ADD, "SET {b} text XX"])?;
-    }
-    Ok(())
-}
-
-#[test]
-fn every_kind_of_reader_gets_an_entry_of_a_stream_that_a_restore_replaces() -> TestResult {
-    // The payload is a set with one member.
-    let restore = r#"RESTORE {b} 0 "\x02\x01\x01\x6d\x09\x00\x16\x0e\xe7\x9b\xb4\x00\xc6\x01" REPLACE"#;
-    for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
-        check_reader_gets_first_entry(read, &[ADD, restore])?;
-    }
-    Ok(())
-}
-
-#[test]
-fn readers_get_an_entry_that_a_transaction_of_several_removes() -> TestResult {
-    for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
-        check_reader_gets_first_entry(read, &[ADD, "FLUSHALL"])?;
-        check_reader_gets_first_entry(read, &[ADD, "DEL {a} {b}"])?;
     }
     Ok(())
 }
@@ -194,25 +218,24 @@ fn a_slow_reader_of_one_stream_gets_an_entry_that_a_contended_script_trims() -> 
 }
 
 #[test]
-fn a_paused_reader_delays_only_the_removal_of_its_entry_and_briefly() -> TestResult {
-    for (write, most_ms) in [
-        ("DEL {b}", 60),
-        ("FLUSHALL", 30),
-        ("XADD {b} MAXLEN 2 2-1 f second", 12),
-        ("XDEL {b} 1-0", 12),
-        ("EXPIRE {b} 9", 12),
-        ("EXPIREAT {b} 9000000000", 12),
-    ] {
-        let mut clients = Clients::new()?;
-        clients.send("s1b", &[IN_GROUP], 30)?;
-        clients.cluster.world.pause(node("s1b")?, 1_000 * DELAY_US);
-        clients.time_ms(&[ADD, write], most_ms)?;
+fn a_paused_reader_delays_no_writer() -> TestResult {
+    for write in
+        REMOVALS.into_iter().chain(["XADD {b} MAXLEN 2 2-1 f second", "XDEL {b} 1-0", "EXPIRE {b} 9"])
+    {
+        let time_ms = |read: &str| {
+            let mut clients = Clients::new()?;
+            clients.send("s1b", &[read], 30)?;
+            clients.cluster.world.pause(node("s1b")?, 1_000 * DELAY_US);
+            clients.time_ms(&[ADD, write], 30)
+        };
+        let times_ms = [time_ms("PING")?, time_ms(IN_GROUP)?];
+        ensure(times_ms[0] == times_ms[1], (write, times_ms))?;
     }
     Ok(())
 }
 
 #[test]
-fn readers_that_keep_coming_take_a_small_share_of_a_writers_time() -> TestResult {
+fn nor_do_readers_that_keep_coming() -> TestResult {
     let time_ms = |kept: u64| {
         let mut clients = Clients::new()?;
         for reader in ["s0a", "s0c", "s1a", "s1b", "s1c"] {
@@ -229,58 +252,5 @@ fn readers_that_keep_coming_take_a_small_share_of_a_writers_time() -> TestResult
         TestResult::Ok((replies[1_499].at_us - replies[0].at_us) / DELAY_US)
     };
     let (free_ms, held_ms) = (time_ms(2)?, time_ms(1)?);
-    ensure(held_ms < free_ms * 9 / 8 + 600, (free_ms, held_ms))
-}
-
-#[test]
-#[should_panic(expected = "the reader has missed it")]
-fn a_reader_gets_an_entry_from_a_pipeline_that_is_behind() {
-    let earlier = ["XADD {b}3 * f v", "XTRIM {b}3 MAXLEN 0"].repeat(60);
-    check_reader_gets_first_entry(ONE_STREAM, &[&earlier[..], &[ADD, "DEL {b}"]].concat()).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the reader has missed it")]
-fn a_reader_gets_an_entry_between_two_pipelined_scripts() {
-    let scripts =
-        ["EVAL \"redis.call('XADD', '{b}', '*', 'f', 'first')\" 0", "EVAL \"redis.call('DEL', '{b}')\" 0"];
-    check_reader_gets_first_entry(ONE_STREAM, &scripts).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the reader has missed it")]
-fn a_paused_reader_in_a_group_gets_a_removed_entry() {
-    let mut clients = Clients::new().unwrap();
-    let reader = clients.send("s1b", &[IN_GROUP], 30).unwrap();
-    clients.cluster.world.pause(node("s1b").unwrap(), 100 * DELAY_US);
-    clients.time_ms(&[ADD, "XTRIM {b} MAXLEN 0"], 200).unwrap();
-    assert!(!clients.sessions.replies(reader).is_empty(), "the reader has missed it");
-}
-
-#[test]
-#[should_panic(expected = "the reader has missed it")]
-fn a_reader_in_a_group_gets_a_removed_entry_that_is_not_the_newest() {
-    check_reader_gets_first_entry(IN_GROUP, &[ADD, "XADD {b} 2-1 f second", "XTRIM {b} MAXLEN 1"]).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the reader has missed it")]
-fn a_reader_in_a_group_gets_an_entry_of_a_stream_that_is_renamed() {
-    check_reader_gets_first_entry(IN_GROUP, &[ADD, "RENAME {b} {b}x"]).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the reader has missed it")]
-fn a_reader_of_two_streams_gets_an_entry_that_a_copy_replaces() {
-    check_reader_gets_first_entry(TWO_STREAMS, &["SADD {b}set m", ADD, "COPY {b}set {b} REPLACE"]).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the reader has missed it")]
-fn a_paused_reader_gets_an_entry_of_a_stream_whose_earlier_lifetime_ends() {
-    let mut clients = Clients::new().unwrap();
-    let reader = clients.send("s1b", &[ONE_STREAM], 30).unwrap();
-    clients.cluster.world.pause(node("s1b").unwrap(), 100 * DELAY_US);
-    clients.time_ms(&["PEXPIRE {b} 30", ADD], 200).unwrap();
-    assert!(!clients.sessions.replies(reader).is_empty(), "the reader has missed it");
+    ensure(held_ms <= free_ms, (free_ms, held_ms))
 }

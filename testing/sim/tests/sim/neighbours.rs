@@ -280,6 +280,47 @@ fn a_deposed_leader_does_not_say_that_it_keeps_a_proposal_that_is_lost() -> Test
     ensure(was_withdrawn, "the successor never withdrew")
 }
 
+/// The successor finds neither the delivery nor anybody who knows the outcome.
+#[test]
+fn a_kept_part_outlives_the_loss_of_its_delivery() -> TestResult {
+    let mut was_answered = false;
+    for ago_ms in moments_ms() {
+        let mut stage = Stage::sending("s1b", "INCR b\r\nINCR a\r\n", ago_ms)?;
+        stage.cut(&["s0a"], &["s0b", "s0c"], 1_000)?;
+        stage.run(4 * LINK_MS)?;
+        stage.pause(&FAILING, 2_000)?;
+        stage.cluster.world.crash(node("s0a")?, 0);
+        stage.run(LINK_MS)?;
+        was_answered |= !stage.sessions.replies(stage.client).is_empty();
+        stage.run(4_000)?;
+        let (count, replies) = (stage.count("b")?, stage.sessions.replies(stage.client));
+        ensure((replies[0].text == ":1") == (count == ":1"), (ago_ms, count, replies))?;
+    }
+    ensure(was_answered, "no round was answered before the failures")
+}
+
+#[test]
+fn a_successor_repeats_the_vote_that_a_withdrawal_carries() -> TestResult {
+    let mut was_repeated = false;
+    for ago_ms in moments_ms() {
+        let mut stage = Stage::new("s1b", false, ago_ms)?;
+        stage.pause(&FAILING, 2_000)?;
+        stage.cut(&["s0a"], &[FAILING, ["s1a", "s1b", "s1c"]].concat(), 2_000)?;
+        stage.run(700)?;
+        stage.cluster.world.crash(node("s0a")?, 0);
+        let was_withdrawn = stage.settle()?[..2] == [":0", ":1"];
+        stage.cluster.run(0)?;
+        let is_successors = |text: &&str| {
+            ["from s0b: vote on s1b/1/1 ", "from s0c: vote on s1b/1/1 "].iter().any(|it| text.starts_with(it))
+        };
+        for vote in stage.cluster.lines.iter().map(|line| &line.text[..]).filter(is_successors) {
+            ensure(vote.ends_with("yes [1, 1]"), (ago_ms, vote))?;
+            was_repeated |= was_withdrawn;
+        }
+    }
+    ensure(was_repeated, "no successor voted on a withdrawn part")
+}
+
 #[test]
 fn a_round_takes_five_message_delays() -> TestResult {
     let mut stage = Stage::sending("s1b", "", 0)?;
