@@ -72,7 +72,9 @@ end
 function families.numbers()
   local a, b = number(), number()
   try('tostring', tostring, a)
-  if random(20) == 1 then try('echo', redis.call, 'ECHO', a) end
+  -- Skein passes these as integers, as Redis 8 does and 7.0 does not.
+  local differs = 1 / a == -math.huge or (math.abs(a) >= 1e17 and math.abs(a) <= 2^62)
+  if random(20) == 1 and not differs then try('echo', redis.call, 'ECHO', a) end
   for _, name in ipairs({'tobit', 'bnot', 'bswap', 'band', 'bor', 'bxor', 'lshift', 'rshift', 'arshift', 'rol', 'ror'}) do
     try(name, bit[name], a, b)
   end
