@@ -150,6 +150,7 @@ A few words come up everywhere:
 - [Blocking commands](blocking.md)
 - [Figures for Redis's tools](redis-tools.md)
 - [Pub/sub](channels.md)
+- [Counting the subscribers of all nodes](counting-subscribers.md)
 - [Reading RDB, and `RESTORE`](rdb-reader.md)
 - [Expiry](expiry.md)
 - [A shard's time without the wall clock](shard-time.md)

@@ -16,8 +16,8 @@ and a booking must cost no more.
 
 A message is in the log twice, in its part and in `Entry::Published`. In return no follower's loop decodes a part to look for one. A transaction without outputs is not searched at all.
 
-A node takes all the messages of a range of slots, and filters them itself, as Redis Cluster does. So a leader keeps no subscriptions, and has nothing to lose in a failover. The price is that
-`PUBSUB NUMSUB` and the reply to `PUBLISH` know only one node.
+A node takes all the messages of a range of slots, and filters them itself, as Redis Cluster does. So no delivery depends on what a leader knows of subscriptions.
+It only [counts them](counting-subscribers.md), which came later.
 
 ## What went wrong
 

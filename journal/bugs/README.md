@@ -159,7 +159,10 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A stalled backup named a pruned run as the latest](label-names-a-pruned-run.md)
 - [Pruning deletes the base of a stalled backup](pruning-deletes-a-stalled-backups-base.md)
 - [Pruning hollows out an unfinished backup](pruning-hollows-out-an-unfinished-backup.md)
-- [`PUBLISH` and `PUBSUB` count only one node's subscribers](publish-counts-only-one-nodes-subscribers.md)
+- [`PUBLISH` and `PUBSUB` counted only one node's subscribers](publish-counts-only-one-nodes-subscribers.md)
+- [`OUTCOME` said `COMMITTED` for a booking that the railway example had declined](railway-commits-its-declines.md)
+- [A page of `SCAN` could hold more keys than one `MGET` may name](scan-page-outgrows-a-transaction.md)
+- [The tutorial's script could not sell a free ticket](minus-zero-from-lua-is-an-error.md)
 - [A move gave the first command of a pipeline the error of another](rerouted-pipeline-gets-anothers-error.md)
 - [The cluster that a restore makes serves as an empty one at first](restored-cluster-serves-empty-at-first.md)
 - [A saved rejection can name a neighbouring command](saved-rejection-names-a-neighbour.md)
@@ -480,6 +483,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
+- [A stalled server that `skein replace --cancel` cannot reach stays closed to clients](cancel-misses-a-stalled-server.md)
 - [A backup failed on a narrow link, and on a locked bucket](backup-fails-on-a-narrow-link.md)
 - [A node looked for the leader of a shard that it had never needed](gossip-link-starts-a-search.md)
 - [A saved cursor was rejected, and the first word of `force-apply` ignored](byte-order-marks.md)

@@ -1,6 +1,6 @@
 # A cluster-mode scan can repeat keys
 
-Status: open, though Redis promises no more. The manual lists it, and a model reproduced the first case.
+Status: not a bug, since Redis's `SCAN` promises no more. The manual describes it, and a model reproduced the first case.
 
 ## How it shows
 
@@ -25,4 +25,4 @@ A repeated key is the lesser harm, and Redis's `SCAN` allows it.
 
 ## Test
 
-`slot_map::a_scan_of_each_master_across_a_removal_repeats_no_key` is expected to fail.
+`slot_map::a_scan_of_each_master_across_a_removal_misses_no_key_and_repeats_only_that_shards`.

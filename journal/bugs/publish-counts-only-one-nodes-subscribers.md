@@ -1,6 +1,6 @@
-# `PUBLISH` and `PUBSUB` count only one node's subscribers
+# `PUBLISH` and `PUBSUB` counted only one node's subscribers
 
-Status: open. The manual lists it, and a model reproduced it.
+Status: fixed from level 4. The manual listed it, and a model reproduced it.
 
 ## How it shows
 
@@ -34,6 +34,10 @@ In 43785e40 a node first had the channel's leader ask the nodes that listen ther
 
 The second and third might be mended, and the tester would then have kept it. But the first lets one paused node stall other shards. Any exact count that is asked for must wait for a silent node.
 
+## Fix
+
+The second of the designs above, but with [reports to all replicas](../counting-subscribers.md), so that a new leader need not wait.
+
 ## Test
 
-`channels::publish_counts_the_subscribers_of_other_nodes` is expected to fail.
+`headcounts.rs` in the simulator's tests, and `channels.rs` in the cluster tests.

@@ -1,6 +1,6 @@
 # The planned replacement of a live server lost popped elements
 
-Status: open with `--force`, for a server that comes back while the healer replaces it, and if the successor takes over in the first seconds after the old server has restarted. Otherwise fixed. Found by a model testing queues during operations. 0.2.0 has it too.
+Status: fixed, but for a server that cannot be told in time, which ends as in a crash. Found by a model testing queues during operations. 0.2.0 has it too.
 
 ## How it showed
 
@@ -22,7 +22,11 @@ So from level 3 a server drains for as long as an operator has claimed its place
 A model testing that froze the old server's disk, and lost 1 to 8 elements. A server that has stalled or recovers goes on serving clients, but takes no blocks, so its log never had the claim. And the command waited only for an active server.
 Now it waits for any that answers, and tells one whose log is behind what the shard has committed (`POST /claim/tell`). The server goes by the later of that and its log, and `--cancel` tells it too.
 
-`--force` makes no claim, and a healer's does not count. And a server that restarts takes clients until it has applied the claim, unless its checkpoint has it.
+`--force` used to make no claim, although it is also needed for harmless reasons, such as a second server in one zone. It now tries to if the old server answers and the shard has a leader, and goes on if that fails.
+
+What is left takes a fault: the shard cannot agree, the server is out of reach, or it comes back just as it is replaced. A healer's claim does not count, and a server that restarts takes clients until it has applied the claim.
+A replacement exists for servers that do not answer, so it cannot wait for them. Reserving popped elements until the client has them was not built: an acknowledgment by its kernel does not show that the worker has the job,
+so after a crash the node would have to guess, and every pop would need a second commit.
 
 The other ends are not planned. A node that is shut out by its peers can get no answers, and one that finds its data wrong must give none. They end at once, like a crash.
 
@@ -32,7 +36,7 @@ The other ends are not planned. A node that is shut out by its peers can get no 
 `a_connection_whose_handshake_ends_while_the_last_answers_are_awaited_starts_no_write` in `skein-server`. For the claim, `so_does_one_that_is_replaced_at_once`, and the mutant `ClaimedServerKeepsItsClients`.
 For a hung disk, `a_server_whose_disk_hangs_answers_every_write_before_it_is_replaced`, and the mutants `OnlyTheLogTellsOfAClaim` and `ToldClaimOutlastsItsWithdrawal`.
 At a load of 150 on 32 cores, the command was refused with "shard 0 is unavailable" in 1 of that test's 36 runs, for a reason that was not traced. So the test runs alone, and repeats a command that fails.
-`DrainingServerNeverLeads` is the mutant of its leading if no other can. The script in `testing/known-bugs` shows the loss with `--now --force`.
+`DrainingServerNeverLeads` is the mutant of its leading if no other can. `so_does_one_that_is_replaced_by_force` covers `--force`.
 
 ## Cost
 

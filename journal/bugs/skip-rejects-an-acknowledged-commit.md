@@ -1,6 +1,6 @@
 # `skip:` can reject an acknowledged commit on all its shards
 
-Status: open. A model testing the forced procedures found it.
+Status: a limit that cannot be lifted, which the guarantees state. A model testing the forced procedures found it.
 
 ## How it shows
 
@@ -15,7 +15,7 @@ A client is answered from the votes, which are not logged. That is safe because 
 
 By the code, a shard that gets the former vote late could also commit while this one rejects. That was not staged.
 
-## Why it is open
+## Why it stays
 
 Suppose that the former leader is lost, with the delegate and the other shards' leaders. The survivors have the same logs whether it voted yes, voted no, or panicked first. A client may hold either answer, so neither vote is safe.
 Only running the part tells which it was, and that is what panics.
@@ -31,5 +31,5 @@ A second word in `force-apply`, for the first rule, would help where only the de
 
 ## Test
 
-`an_acknowledged_one_loses_its_writes_only_on_the_shard_that_skips_it` is expected to fail, and the same faults without `skip:` keep the commit.
+`histories/skips.rs` in the simulator has the manual's two cases, and the same faults without `skip:`, which keep the commit.
 `an_open_transaction_that_panics_at_each_leader_is_voted_down` checks the log.
