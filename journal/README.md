@@ -171,6 +171,7 @@ A few words come up everywhere:
 ## Testing
 
 - [The simulator](simulator.md)
+- [One turn for the server and the simulator](one-turn.md)
 - [The test equipment in detail](test-equipment.md)
 - [Pinning a disk format with real folders](upgrade-fixtures.md)
 - [The benchmark's exact definitions](benchmark-definitions.md)

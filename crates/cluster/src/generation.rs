@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, SystemTime};
 
 use skein_config::NodeConfig;
-use skein_protocol::Generation;
+use skein_format::Generation;
 
 /// Two rivals that are added in the same second get the same generation once in 268 million times.
 pub(crate) const RANDOM_BITS: u32 = 28;

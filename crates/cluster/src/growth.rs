@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use skein_config::{Address, Config, NodeConfig, ShardConfig};
 use skein_data::{RosterChange, ShardId};
-use skein_protocol::NodeId;
+use skein_format::NodeId;
 
 use crate::error::Context;
 use crate::{Authority, Error, RemoteCluster, addresses, folder, issue_certificate};

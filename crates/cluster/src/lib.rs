@@ -39,7 +39,7 @@ pub use restart::{Restarted, RollingRestart};
 pub use skein_config::{
     Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone, is_same_host,
 };
+pub use skein_format::{LearnerState, MoveOrder, MoveReport, NodeId, Order, Role};
 pub use skein_monitoring::{NodeStatus, Release};
-pub use skein_protocol::{LearnerState, MoveOrder, MoveReport, NodeId, Order, Role};
 pub use skein_trust::{Authority, Credentials, PasswordChange, durably};
 pub use target::Target;

@@ -6,8 +6,8 @@ use std::path::Path;
 use hyper::Method;
 use skein_config::{Config, Origin};
 use skein_data::{MapChanges, ShardId};
+use skein_format::NodeId;
 use skein_monitoring::NodeStatus;
-use skein_protocol::NodeId;
 
 use crate::remote::TIMEOUT;
 use crate::{ClusterStatus, Error, LocalCluster, NodeReport, RemoteCluster, ShardStatus, folder};

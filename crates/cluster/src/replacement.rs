@@ -11,7 +11,7 @@ use std::path::Path;
 
 use hyper::Method;
 use skein_config::{Config, LearnerConfig, MAX_ID_BYTES, NodeConfig, Zone};
-use skein_protocol::{Generation, NodeId};
+use skein_format::{Generation, NodeId};
 use skein_trust::KeyFiles;
 
 use crate::folder::edit;

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use hyper::Method;
 use skein_config::NodeConfig;
 use skein_data::ShardId;
+use skein_format::{NodeId, Role};
 use skein_monitoring::spare::ShardWatch;
-use skein_protocol::{NodeId, Role};
 
 use crate::remote::TIMEOUT;
 use crate::{ClusterStatus, Error, RemoteCluster, Target, Turn};

@@ -2,7 +2,7 @@
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serializer};
-use skein_protocol::Generation;
+use skein_format::Generation;
 
 pub(super) fn is_first(generation: &Generation) -> bool {
     *generation == 0

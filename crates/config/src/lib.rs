@@ -36,7 +36,7 @@ use std::{fs, io};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use skein_data::{Level, SLOTS, ShardId, SlotMap};
-use skein_protocol::{Generation, NodeId, Order};
+use skein_format::{Generation, NodeId, Order};
 use skein_trust::PeerIdentity;
 
 pub use address::{Address, is_same_host};

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// hexadecimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct Origin(pub skein_protocol::Origin);
+pub struct Origin(pub skein_format::Origin);
 
 impl fmt::Display for Origin {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use skein_data::{Replacement, ShardId};
-use skein_protocol::{Generation, NodeId};
+use skein_format::{Generation, NodeId};
 use skein_trust::KeyFiles;
 
 use crate::{Address, Config, ConfigError, NodeConfig};

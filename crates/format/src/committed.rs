@@ -46,7 +46,7 @@ impl Delivery {
         Some(change)
     }
 
-    /// What to record at level 3 if the part has no [change](Self::change): a receipt if another part may have one, or that a lost flip is adopted.
+    /// What to record if the part has no [change](Self::change): a receipt if another part may have one, or that a lost flip is adopted.
     pub fn trace(&self, part: &Part) -> Option<Change> {
         let (shards, Decision { timestamp, verdicts, .. }) = (&self.proposed.destinations, &*self.decision);
         if part.control().is_some_and(|it| matches!(it.action, ControlOp::Adopt(_)))

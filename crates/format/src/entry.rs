@@ -58,7 +58,7 @@ pub enum Entry {
     Published(Vec<skein_data::Publication>),
     /// The vote on a loose transaction. Only release 0.3.0 writes this.
     Vote(TxnId, Box<Verdict>),
-    /// The next delivery or skip, in the same block, is of a part that was withdrawn with this fate. It needs level 3.
+    /// The next delivery or skip, in the same block, is of a part that was withdrawn with this fate.
     Withdrawn(Destinations),
 }
 

@@ -34,7 +34,7 @@ pub struct PreparedPart {
     fetched: OnceLock<Prefetched>,
 }
 
-/// From level 3, this may follow a part in its encoding. It is a stored format: add variants only at the end.
+/// This may follow a part in its encoding. It is a stored format: add variants only at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Note {
     /// The transaction is shared by the units of a pipeline. A [vote](Packed::with_vote) may follow.
@@ -170,7 +170,7 @@ impl PreparedPart {
         Ok(Self { note, ..Self::new(part, packed.into()) })
     }
 
-    /// Says how the units of a pipeline share its transaction, if they do. That needs level 3.
+    /// Says how the units of a pipeline share its transaction, if they do.
     pub fn set_sharing(&mut self, sharing: Option<Sharing>) {
         (self.note, self.packed) = (sharing.map(|it| Note::Shared(it).into()), OnceLock::new());
     }

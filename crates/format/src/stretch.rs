@@ -48,7 +48,7 @@ pub struct Stretch {
     /// The ballot of its last block. It only tells the host where to begin a new frame.
     #[serde(skip)]
     pub ballot: Ballot,
-    /// Its [receipts](skein_data::Change::receipt) are recorded too, which needs level 3. A frame's head says so after all else.
+    /// Its [receipts](skein_data::Change::receipt) are recorded too, as they are from level 3. A frame's head says so after all else.
     #[serde(skip)]
     pub has_receipts: bool,
 }

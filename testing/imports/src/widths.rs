@@ -18,7 +18,7 @@ pub const LIMITS: &[(&str, usize)] = &[
     ("protocol::Conflicts", 68),
     ("protocol::Delegate", 92),
     ("protocol::Group", 185),
-    ("protocol::Replica", 96),
+    ("protocol::Replica", 84),
     ("protocol::Scheduler", 203),
 ];
 

@@ -1,7 +1,7 @@
 //! The list of spare servers, and which of them may take a place.
 
 use skein_config::{Address, Config, Zone};
-use skein_protocol::NodeId;
+use skein_format::NodeId;
 
 use super::hosts::Host;
 use super::list::{self, Row};

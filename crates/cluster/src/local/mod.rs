@@ -26,7 +26,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use skein_config::{Config, NodeConfig, Zone};
-use skein_protocol::NodeId;
+use skein_format::NodeId;
 
 use crate::error::Context;
 use crate::{

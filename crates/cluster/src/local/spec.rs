@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use skein_config::{ClusterId, Config, ConfigError, NodeConfig, ShardConfig};
 use skein_data::Level;
-use skein_protocol::Order;
+use skein_format::Order;
 
 use crate::{Error, addresses};
 

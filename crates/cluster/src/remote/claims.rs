@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use hyper::Method;
 use skein_config::{Address, Assignment, ClaimRequest, NodeConfig};
 use skein_data::{Level, Succession};
-use skein_protocol::NodeId;
+use skein_format::NodeId;
 use skein_trust::KeyFiles;
 
 use super::{ClusterStatus, NodeReport, RemoteCluster, ShardStatus, TIMEOUT, http};

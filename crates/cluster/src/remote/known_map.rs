@@ -2,8 +2,8 @@
 
 use hyper::Method;
 use skein_data::{MapChanges, Roster, ShardId};
+use skein_format::Role;
 use skein_monitoring::NodeStatus;
-use skein_protocol::Role;
 
 use super::{ClusterStatus, NodeReport, RemoteCluster, ShardStatus, TIMEOUT, http};
 use crate::Error;

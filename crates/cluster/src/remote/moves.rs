@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hyper::Method;
-use skein_protocol::{MoveOrder, MoveReport};
+use skein_format::{MoveOrder, MoveReport};
 
 use super::{NodeReport, RemoteCluster, http};
 use crate::Error;

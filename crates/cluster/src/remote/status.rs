@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 use serde::{Serialize, Serializer};
 use skein_config::{Address, ClusterId, Config, NodeConfig, Zone};
 use skein_data::{Move, Roster, ShardId, SlotMap};
+use skein_format::{NodeId, Role};
 use skein_monitoring::{Imbalance, NodeStatus, ShardList};
-use skein_protocol::{NodeId, Role};
 
 use super::{RemoteCluster, Shards};
 use crate::Error;

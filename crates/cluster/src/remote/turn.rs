@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hyper::Method;
 use skein_config::Address;
-use skein_protocol::NodeId;
+use skein_format::NodeId;
 
 use super::{RemoteCluster, http};
 use crate::{Credentials, Error};

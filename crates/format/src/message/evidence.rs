@@ -25,7 +25,7 @@ pub enum Evidence {
     Outcome(TxnId, Outcome),
     /// The leader of this ballot has granted the transaction its lock for this timestamp. It votes once all shards have.
     Locked(TxnId, Ballot, Timestamp, Dating, Option<Box<Offer>>),
-    /// What the sender's shard has committed about its part of a loose transaction. It needs level 3.
+    /// What the sender's shard has committed about its part of a loose transaction.
     Fate(TxnId, Box<Fate>),
 }
 

@@ -283,9 +283,9 @@ pub enum Health {
     StandBy(Vec<(skein_data::ShardId, Ballot)>),
     /// About a seal that outlasts a reboot.
     Custody(Custody),
-    /// The sender's disk is full, but most of its reserve is left. From level 3 on.
+    /// The sender's disk is full, but most of its reserve is left.
     HasSlack,
-    /// Whether the sender's full disk has little more left than it takes to give space back. From level 3 on.
+    /// Whether the sender's full disk has little more left than it takes to give space back.
     Depleted(bool),
 }
 

@@ -31,7 +31,7 @@ pub enum Notice {
     /// No majority has answered the leader for longer than a failover takes, so it cannot confirm reads.
     NoMajority,
     /// The leader ignores this transaction's part, which a horizon covers. That horizon may never commit, and the leader may have been
-    /// deposed, so this says nothing of the outcome. It needs level 3.
+    /// deposed, so this says nothing of the outcome.
     Released(TxnId),
 }
 

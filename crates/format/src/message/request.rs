@@ -47,9 +47,9 @@ pub enum Request {
     Tick(Tick),
     /// From a node with subscribers.
     Poll(Box<crate::Poll>),
-    /// The same for new subscribers, with the first and last slot of each range that they hear, in order. It needs level 3.
+    /// The same for new subscribers, with the first and last slot of each range that they hear, in order.
     Check(Box<(crate::Poll, Vec<[u16; 2]>)>),
-    /// From the other end of a move: your shard has refused this flip, so which moves do you know of? It needs level 3.
+    /// From the other end of a move: your shard has refused this flip, so which moves do you know of?
     AskMoves(TxnId),
     /// The answer to `AskMoves`.
     Moves(TxnId, Box<MapChanges>),

@@ -197,7 +197,7 @@ impl Replica {
         self.group.full_disks.set_small_margin(bytes);
     }
 
-    /// Says whether most of a full disk's reserve is left. That needs level 3.
+    /// Says whether most of a full disk's reserve is left.
     pub fn set_slack(&mut self, has_slack: bool) {
         self.group.full_disks.has_own_slack = has_slack;
     }
