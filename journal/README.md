@@ -138,6 +138,7 @@ A few words come up everywhere:
 - [Pipelined commands](pipelined-commands.md)
 - [Pipelined blocks, and long pipelines](pipelined-blocks.md)
 - [Pipelines: only the proposer withdraws](withdrawals.md)
+- [Two promises in place of two partial cures](promises-instead-of-cures.md): when a TTL starts, and trimmed stream entries
 - [Ranges, bits and floats](strings-and-floats.md)
 - [Hashes](hashes.md)
 - [Lists, sets and sorted sets](collections.md)

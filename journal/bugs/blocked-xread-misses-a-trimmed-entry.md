@@ -1,6 +1,6 @@
 # A blocked `XREAD` misses an entry that is trimmed at once
 
-Status: open for an entry that comes and goes in one transaction, for some readers in a group or of several streams, and through a fault or a move. Otherwise fixed at level 3.
+Status: closed as [a documented difference](../promises-instead-of-cures.md). A reader of one stream is still answered from the past. The wait for other readers was part of 0.3.0, and has been removed.
 
 ## How it showed
 
@@ -54,4 +54,4 @@ On real processes and an overloaded machine, three kinds of reader got 106 of 10
 
 ## Tests
 
-`testing/sim/tests/sim/missed_entries.rs`, with the mutants of `missed_entries.toml`. Each open case has a test there that is expected to fail.
+`testing/sim/tests/sim/missed_entries.rs`, with the mutants of `missed_entries.toml`. In each case that is left, the reader must get the next entry.

@@ -1,6 +1,6 @@
 # A lifetime runs before its transaction takes effect
 
-Status: open for a script that one of its shards may decide last, and otherwise fixed. A model that listed the broken promises found it in the manual.
+Status: closed by [defining when a TTL starts](../promises-instead-of-cures.md). The fix below was part of 0.3.0, and has been removed with its tests and mutants. A model that listed the broken promises found the bug in the manual.
 
 ## How it showed
 
