@@ -52,6 +52,6 @@ Skein's slices followed those in which followers carried, and may have inherited
 - **The star is the only topology that may gain.** It has a seventh fewer packets and no longer a median. With work it had the best p99, but without work it did not, so that is within the noise.
 - **The busiest leader does need relief.** In Skein its median was over twice the others', and carriers for it alone nearly halved that.
 - **TCP costs nothing that shows,** so there is no case for UDP.
-- **The generators set the relay's tail.** The nine from which the hosts withheld at most 0.32 of a core had a p99 of 33 to 43 ms, in that same hour. The worst had 150, and 41% of all slow bookings.
+- **The generators set the relay's tail.** The ten from which the hosts withheld at most 0.32 of a core had a p99 of 33 to 43 ms, in that same hour. The worst had 150, and 41% of all slow bookings.
   A generator's lateness counts against Skein, and no server can cure it. So a run for the target needs a calm hour, and the relay beside it to show that it was one.
 - **Skein's own share is the rest:** 7 ms at the median, and a p99 twice that of the relay with work. That is where to look next: one booking's hops, the witnesses' second reads, the busiest leader, and 143 changes of leader in a minute without a fault.
