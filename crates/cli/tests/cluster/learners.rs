@@ -114,6 +114,12 @@ fn so_does_one_that_is_replaced_at_once() {
     check_that_every_write_is_answered(&mut Cluster::start_like(two_ms_apart(), 2), &["replace s0b --now"]);
 }
 
+#[test]
+fn so_does_one_that_is_replaced_by_force() {
+    let mut cluster = Cluster::start_like(two_ms_apart(), 2);
+    check_that_every_write_is_answered(&mut cluster, &["replace s0b --now --force"]);
+}
+
 pub fn two_ms_apart() -> Spec {
     Spec { delay: Some(Duration::from_millis(2)), ..Spec::default() }
 }

@@ -5,7 +5,7 @@ use std::time::Instant;
 use skein_cluster::Fault;
 use skein_cluster::resp::{Connection, Reply};
 
-use crate::harness::{Cluster, TIMEOUT, eventually, skein, succeeds};
+use crate::harness::{Cluster, TIMEOUT, eventually, skein, succeeds, text};
 
 const SHARDS: u16 = 6;
 /// Two in its own shard, and four in others.
@@ -56,12 +56,12 @@ fn every_node_comes_to_name_a_new_leader_and_talks_only_to_its_neighbours() {
     }
 }
 
-/// See `journal/bugs/cluster-mode-scan-repeats-keys.md`.
+/// As in Redis, a scan may repeat a key but misses none. Only the removed shard's keys come twice.
 #[test]
-#[should_panic(expected = "the key came twice")]
-fn a_scan_of_each_master_across_a_removal_repeats_no_key() {
+fn a_scan_of_each_master_across_a_removal_misses_no_key_and_repeats_only_that_shards() {
     let cluster = Cluster::start(2);
-    cluster.ask("s0a", &[format!("SET {} 1", cluster.key(1, "only"))]);
+    let [stays, leaves] = [0, 1].map(|shard| cluster.key(shard, "only"));
+    cluster.ask("s0a", &[format!("MSET {stays} 1 {leaves} 1")]);
     let scan = |id| {
         let (address, mut page) = (cluster.node(id).cluster_client().unwrap(), Reply::Null);
         eventually("a page", || {
@@ -72,8 +72,8 @@ fn a_scan_of_each_master_across_a_removal_repeats_no_key() {
         });
         page
     };
-    let first = scan("s1a");
+    let whole = |keys: &[&String]| Reply::Array(vec![text(0), Reply::Array(keys.iter().map(text).collect())]);
+    assert_eq!(scan("s1a"), whole(&[&leaves]));
     succeeds(&mut skein(cluster.local.dir(), "remove-shard 1"));
-    assert!(format!("{first:?}").contains("only"), "{first:?}");
-    assert_ne!(scan("s0a"), first, "the key came twice");
+    assert_eq!(scan("s0a"), whole(&[&stays, &leaves]));
 }

@@ -3,6 +3,7 @@
 mod checks;
 mod progress;
 
+use std::cell::Cell;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -199,12 +200,21 @@ fn add(args: &Args, place: NodeId) -> anyhow::Result<Start> {
         "{} is down or recovering, so no learner could copy from it; leave out --no-promote",
         args.node
     );
-    let approve = |server: &NodeConfig| match start {
-        Start::InPlace => claim(args, &cluster, &status, place, server),
-        Start::AsLearner => Ok(()),
+    let is_claimed = Cell::new(!args.force);
+    let approve = |server: &NodeConfig| {
+        match start {
+            // It needs no claim. But with one, a live server answers its clients before it goes.
+            Start::InPlace if args.force => {
+                let can_claim = status.node(place).status.is_some() && status.leader(place.shard).is_some();
+                is_claimed.set(can_claim && claim(&cluster, &status, place, server).is_ok());
+            }
+            Start::InPlace => claim(&cluster, &status, place, server)?,
+            Start::AsLearner => {}
+        }
+        Ok(())
     };
     let drain = |()| {
-        if start == Start::InPlace && !args.force {
+        if start == Start::InPlace && is_claimed.get() {
             progress::wait_for_last_answers(&cluster, &status, place);
         }
     };
@@ -222,13 +232,12 @@ type Approve<'a> = &'a dyn Fn(&NodeConfig) -> Result<(), skein_cluster::Error>;
 /// Has the shard agree to the successor, which keeps healers and other operators from replacing a second server meanwhile.
 /// A shard that is leaving takes no claims, and has no data to strand.
 fn claim(
-    args: &Args,
     cluster: &RemoteCluster,
     checked: &ClusterStatus,
     place: NodeId,
     server: &NodeConfig,
 ) -> Result<(), skein_cluster::Error> {
-    if args.force || checked.shards[usize::from(place.shard)].is_leaving {
+    if checked.shards[usize::from(place.shard)].is_leaving {
         return Ok(());
     }
     cluster.claim(checked, place, server, None)
@@ -351,7 +360,7 @@ fn finish(args: &Args, place: NodeId) -> anyhow::Result<()> {
              `skein status`, and run the command again. If they are only out of reach from here, add --force",
             place.shard
         );
-        claim(args, &cluster, &status, place, learner)?;
+        claim(&cluster, &status, place, learner)?;
     }
     promote_learner(&args.dir, &learner.id)?;
     take_over(args, place, &turn)
