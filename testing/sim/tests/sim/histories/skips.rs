@@ -71,8 +71,8 @@ fn a_batch_is_not_sent_again_under_another_id_and_its_tokens_say_so() {
 }
 
 /// A sale on shards 0 and 1 is acknowledged, and its delegate and both leaders are lost before any follower has the delivery.
-/// Returns whether shard 1 has it afterwards.
-fn outlives_its_leaders(is_skipped: bool) -> bool {
+/// Returns whether shards 0 and 1 have it afterwards. If shard 1 `is_spared`, its leader stays.
+fn outlives_its_leaders(is_skipped: bool, is_spared: bool) -> [bool; 2] {
     let (mut cluster, delegate) = (UncheckedCluster::new(settings(3)), nodes(2, "b")[0]);
     cluster.loses = |message| {
         if let Message::Request(Request::Part { id, .. }) = message {
@@ -81,23 +81,29 @@ fn outlives_its_leaders(is_skipped: bool) -> bool {
         false
     };
     assert!(cluster.set(delegate, &[0, 1], "sold", 1_000));
-    cluster.isolated.extend([delegate, A, nodes(1, "a")[0]]);
+    cluster
+        .isolated
+        .extend([delegate, A].into_iter().chain(nodes(1, "a").into_iter().filter(|_| !is_spared)));
     let id = format!("{:?}", SENT.take().expect("it was sent"));
     if is_skipped {
         [B, C].into_iter().for_each(|node| cluster.replica(node).skip(vec![id.clone()]));
     }
     cluster.run(3_000);
-    cluster.reads(WITNESS, "sold").expect("shard 1 serves")
+    [B, WITNESS].map(|node| cluster.reads(node, "sold").expect("both shards serve"))
 }
 
 #[test]
 fn an_acknowledged_one_that_is_not_skipped_outlives_its_leaders() {
-    assert!(outlives_its_leaders(false));
+    assert_eq!(outlives_its_leaders(false, false), [true, true]);
 }
 
-/// See `journal/bugs/skip-rejects-an-acknowledged-commit.md`.
+/// Nobody is left who knows how it ended, and running it is what the operator has forbidden.
 #[test]
-#[should_panic(expected = "the other shard has lost its write")]
-fn an_acknowledged_one_loses_its_writes_only_on_the_shard_that_skips_it() {
-    assert!(outlives_its_leaders(true), "the other shard has lost its write");
+fn an_acknowledged_one_whose_outcome_no_shard_has_logged_is_rejected_whole() {
+    assert_eq!(outlives_its_leaders(true, false), [false, false]);
+}
+
+#[test]
+fn a_shard_that_knows_of_its_commit_keeps_it() {
+    assert!(outlives_its_leaders(true, true)[1]);
 }
