@@ -7,7 +7,7 @@ use skein_data::limits::ELEMENT_OVERHEAD_BYTES;
 use skein_data::{Blob, Glob, Output, Question, Topic};
 
 /// The work of looking at a topic, besides reading a name.
-const LOOK_BYTES: usize = 64;
+pub(crate) const LOOK_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Totals {

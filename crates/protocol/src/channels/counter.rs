@@ -11,7 +11,7 @@ use skein_data::{Op, Space, Step};
 
 use super::SILENCE_US;
 use crate::context::Context;
-use crate::subscribers::Progress;
+use crate::subscribers::{LOOK_BYTES, Progress};
 use crate::{NodeId, PreparedPart, Request};
 
 /// The work that a request gets as it arrives, and that all which were set aside get in a turn.
@@ -52,7 +52,7 @@ fn op_at(part: &mut PreparedPart, at: usize) -> &mut Op {
 
 impl Job {
     /// Returns `None` if the budget runs out first.
-    fn finish(&mut self, budget_bytes: &mut isize, cx: &Context) -> Option<()> {
+    fn finish(&mut self, budget_bytes: &mut isize, cx: &mut Context) -> Option<()> {
         let (Request::Part { part, .. } | Request::Read(_, part)) = &mut self.request else {
             return Some(());
         };
@@ -65,7 +65,10 @@ impl Job {
             if let Some(question) = Step::question(steps).filter(|_| is_own()) {
                 let room_bytes = MAX_TRANSACTION_BYTES.saturating_sub(self.answer_bytes);
                 let asked = (&key.name, &question);
-                let answer = cx.subscribers.answer(asked, room_bytes, &mut self.progress, budget_bytes)?;
+                let before_bytes = *budget_bytes;
+                let answer = cx.subscribers.answer(asked, room_bytes, &mut self.progress, budget_bytes);
+                cx.count_steps(before_bytes.abs_diff(*budget_bytes) / LOOK_BYTES);
+                let answer = answer?;
                 self.progress = Progress::default();
                 if let Some(answered) = op.answered(answer) {
                     self.answer_bytes += answered.payload_bytes();
@@ -89,12 +92,12 @@ impl Counter {
 
     /// Returns the request with its answers, or else sets it aside.
     #[inline]
-    pub fn admit(&mut self, from: NodeId, request: Request, cx: &Context) -> Option<Request> {
+    pub fn admit(&mut self, from: NodeId, request: Request, cx: &mut Context) -> Option<Request> {
         // A step comes with the answer for that.
         if cx.subscribers.is_empty() { Some(request) } else { self.count(from, request, cx) }
     }
 
-    fn count(&mut self, from: NodeId, request: Request, cx: &Context) -> Option<Request> {
+    fn count(&mut self, from: NodeId, request: Request, cx: &mut Context) -> Option<Request> {
         let (progress, since_us) = (Progress::default(), cx.now_us);
         let mut job = Job { from, request, at: 0, progress, answer_bytes: 0, since_us };
         if job.finish(&mut { ARRIVAL_BYTES }, cx).is_some() {
@@ -106,7 +109,7 @@ impl Counter {
 
     /// The next of those that has its answers. One that has waited for seconds is dropped, like a lost message.
     #[inline]
-    pub fn poll(&mut self, cx: &Context) -> Option<(NodeId, Request)> {
+    pub fn poll(&mut self, cx: &mut Context) -> Option<(NodeId, Request)> {
         while self.aside.pop_front_if(|job| cx.now_us > job.since_us + SILENCE_US).is_some() {}
         self.aside.front_mut()?.finish(&mut self.budget_bytes, cx)?;
         self.aside.pop_front().map(|job| (job.from, job.request))

@@ -3,6 +3,7 @@
 use skein_data::{Level, slot_of};
 use skein_protocol::{MoveOrder, Settings};
 use skein_sim::sessions::{Connection, Leaving};
+use skein_sim::world::Conditions;
 
 use crate::channels::{Stage, shard_0};
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
@@ -91,6 +92,8 @@ fn every_node_counts_for_all_in_commands_blocks_and_scripts() -> TestResult {
                 &script("return {call('PUBSUB', 'NUMSUB', 'b')[2], call('PUBSUB', 'CHANNELS')}"),
                 "*2 :3 *2 $1 b $1 c",
             ),
+            // The leader of the key does not know that channel.
+            (&script("return call('INCR', '{b}m') * 0 + call('PUBSUB', 'NUMSUB', 'c')[2]"), ":1"),
             // The leader runs this one again, and makes the block's own steps anew.
             (
                 &format!("SET {{b}}n 7; MULTI; {}; PUBLISH b m; EXEC", script("return call('INCR', '{b}n')")),
@@ -314,15 +317,23 @@ fn a_shard_without_room_refuses_further_subscriptions() -> TestResult {
 
 #[test]
 fn a_request_that_takes_long_to_count_lets_others_pass() -> TestResult {
-    let mut stage = Stage::like(settings(3))?;
+    let cluster = TestCluster::under(settings(3), Conditions::exact(100).with_real_processors())?;
+    let mut stage = Stage { cluster, sessions: Default::default() };
     let patterns = String::from_iter((0..1_000).map(|number| format!(" *:{number}")));
     let subscriber = stage.open("s2b", &format!("PSUBSCRIBE{patterns}"))?;
     stage.await_replies(subscriber, 1_000)?;
     let publish = format!("PUBLISH {{b}}{}:7 m; ", "x".repeat(1_000));
-    let long = stage.open("s0a", &format!("MULTI; INCR {{b}}n; {}EXEC", publish.repeat(50)))?;
-    stage.expect("s0a", "INCR {b}n", ":1")?;
-    stage.await_replies(long, 53)?;
-    ensure(stage.texts(long)[52] == format!("*51 :2{}", " :1".repeat(50)), stage.texts(long).last())
+    let (long, mut waits_us) =
+        (stage.open("s0a", &format!("MULTI; {}EXEC", publish.repeat(100)))?, Vec::new());
+    while stage.texts(long).len() < 102 && waits_us.len() < 1_000 {
+        waits_us.push(stage.took_us(|stage| stage.last_reply("s0a", "INCR b").map(drop))?);
+    }
+    let total_us: u64 = waits_us.iter().sum();
+    ensure(waits_us.iter().all(|wait_us| 4 * wait_us < total_us), &waits_us)?;
+    ensure(
+        stage.texts(long).last() == Some(&&*format!("*100{}", " :1".repeat(100))),
+        stage.texts(long).last(),
+    )
 }
 
 /// Each script's channel is named after a counter that all of them raise.
