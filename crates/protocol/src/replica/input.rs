@@ -70,7 +70,11 @@ impl Replica {
     pub fn command(&mut self, command: Command) {
         let cx = &mut self.cx;
         match command {
-            Command::Activate(level) => cx.settings.level = level,
+            Command::Activate(level) => {
+                if std::mem::replace(&mut cx.settings.level, level) != level {
+                    self.reporter.wake();
+                }
+            }
             Command::Wait(waiter, keys) => self.waiters.set(waiter, keys, cx),
             Command::WalkStopped(walk) => self.delegate.leave_snapshots(&walk, walk.end, cx),
             Command::Tick(tick) => {
