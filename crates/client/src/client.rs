@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use skein_data::limits::MAX_TRANSACTION_BYTES;
-use skein_data::{ShardId, slot_of};
+use skein_data::{Database, ShardId, slot_of};
 use smallvec::SmallVec;
 
 use crate::budget::RetryBudget;
@@ -37,6 +37,7 @@ pub struct Client {
     shared: Arc<Shared>,
     retry_timeout: Duration,
     has_witnesses: bool,
+    database: Database,
 }
 
 #[derive(Debug)]
@@ -80,7 +81,12 @@ impl Client {
         let random = || u128::from(std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0));
         let name = random() << 64 | random();
         let shared = Shared { shards: ByShard::default(), map, name, tokens_made: AtomicU64::new(0) };
-        Self { shared: Arc::new(shared), retry_timeout: DEFAULT_RETRY_TIMEOUT, has_witnesses: true }
+        Self {
+            shared: Arc::new(shared),
+            retry_timeout: DEFAULT_RETRY_TIMEOUT,
+            has_witnesses: true,
+            database: Database::ZERO,
+        }
     }
 
     /// A handle on the same connections that tries for `retry_timeout` before it gives [`Error::Refused`].
@@ -93,6 +99,12 @@ impl Client {
     #[must_use]
     pub fn without_witnesses(&self) -> Self {
         Self { has_witnesses: false, ..self.clone() }
+    }
+
+    /// A handle on the same connections whose keys and tokens are those of `database`.
+    #[must_use]
+    pub fn with_database(&self, database: Database) -> Self {
+        Self { database, ..self.clone() }
     }
 
     /// The cluster's map.
@@ -212,6 +224,8 @@ impl Client {
             return Reply::Error("ERR the request is too large".into());
         }
         let writes = token.inspect(|token| token.begin_call()).is_some();
+        let database = self.database;
+        let slots = database.slot().into_iter().chain(slots.filter(|_| database.is_zero()));
         let slot = slots.clone().next().unwrap_or(0);
         let deadline = Instant::now() + self.retry_timeout;
         let (mut in_doubt, mut has_committed) = (false, false);
@@ -222,7 +236,8 @@ impl Client {
             let spawn = || Route::spawn(self.map(), shards[0]);
             let route = self.shard(shards[0]).route.get_or_init(spawn);
             let budgets = || shards.iter().map(|&shard| &self.shard(shard).budget);
-            let send = |encoded| route.send(Request { encoded, slot, writes, takes_witnesses, deadline });
+            let send =
+                |encoded| route.send(Request { encoded, slot, writes, takes_witnesses, database, deadline });
             let response = send(encoded.clone()).await;
             // Once a copy has been lost track of, only the token can say what happened: keep asking.
             in_doubt |= writes && response.resent;

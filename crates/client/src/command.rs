@@ -90,7 +90,7 @@ impl Command {
             Some("ERR this command cannot be sent on a shared connection")
         } else if is("SELECT") && !self.encoded.eq_ignore_ascii_case(&Self::new("SELECT").integer(0).encoded)
         {
-            Some("ERR there is only database 0")
+            Some("ERR SELECT would change a shared connection; use Client::with_database")
         } else {
             (!is_in_block && is("REQUIRE")).then_some("ERR REQUIRE can only be a step of a transaction")
         }

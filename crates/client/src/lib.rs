@@ -87,5 +87,6 @@ pub use http::HttpConnection;
 pub use map::ClusterMap;
 pub use reply::Reply;
 pub use script::Script;
+pub use skein_data::Database;
 pub use skein_trust::Credentials;
 pub use transaction::{Outcome, Token, Transaction};

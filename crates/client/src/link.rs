@@ -11,8 +11,10 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
+use skein_data::Database;
 use skein_multicast::Term;
 use skein_trust::Stream;
+use smallvec::SmallVec;
 use tokio::io::AsyncWrite;
 use tokio_util::io::{poll_read_buf, poll_write_buf};
 
@@ -71,10 +73,15 @@ impl Link {
     }
 
     /// Queues a request. Everything queued before the next [`transfer`](Self::transfer) leaves in one write.
-    pub fn queue(&mut self, id: u64, request: &[u8], is_witnessed: bool) {
+    pub fn queue(&mut self, id: u64, request: &[u8], is_witnessed: bool, database: Database) {
         let mut digits = itoa::Buffer::new();
-        let words = [b"ASYNC", digits.format(id).as_bytes(), b"WITNESSED"];
-        put_command(&mut self.output, &words[..2 + usize::from(is_witnessed)]);
+        let mut number = itoa::Buffer::new();
+        let mut words = SmallVec::<[&[u8]; 5]>::from_slice(&[b"ASYNC", digits.format(id).as_bytes()]);
+        words.extend(is_witnessed.then_some(&b"WITNESSED"[..]));
+        if !database.is_zero() {
+            words.extend([b"DB", number.format(database.number()).as_bytes()]);
+        }
+        put_command(&mut self.output, &words);
         self.output.extend_from_slice(request);
         self.bytes_after_check = self.bytes_after_check.saturating_add(request.len() as u32);
     }
@@ -172,7 +179,7 @@ mod tests {
             let start = Instant::now();
             let mut link =
                 Link::new(Found { connection: Connection::open(&address).await.unwrap(), status }, start);
-            link.queue(0, &vec![0; request_bytes], false);
+            link.queue(0, &vec![0; request_bytes], false, Database::ZERO);
             let mut is_alive = |seconds| link.check(start + CHECK_EVERY + Duration::from_secs(seconds), 0);
             assert_eq!([0, alive_s, 3 * alive_s].map(&mut is_alive), [true, true, false]);
         }

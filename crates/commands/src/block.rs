@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use skein_data::limits::MAX_STEPS;
 use skein_data::script::Eval;
-use skein_data::{Blob, TokenUse};
+use skein_data::{Blob, Database, TokenUse};
 
 use crate::error::Error;
 use crate::family::{conditions, scripts};
@@ -37,8 +37,8 @@ pub(crate) struct Block {
 }
 
 impl Block {
-    pub fn new() -> Self {
-        let (plan, queued) = (Plan::for_block(USUAL_COMMANDS), Vec::with_capacity(USUAL_COMMANDS));
+    pub fn new(database: Database) -> Self {
+        let (plan, queued) = (Plan::for_block(database, USUAL_COMMANDS), Vec::with_capacity(USUAL_COMMANDS));
         Self {
             plan: Box::new(plan),
             queued,
@@ -94,7 +94,7 @@ impl Block {
     /// from the command's words.
     pub fn queue_local(&mut self, name: &str, args: Args, answer: impl FnOnce() -> Result<Vec<u8>, Error>) {
         self.queue(name, args, |plan| {
-            if !matches!(name, "ping" | "echo" | "select") {
+            if !matches!(name, "ping" | "echo") {
                 check_has_no_token(plan, name)?;
             }
             let reply = answer()?;

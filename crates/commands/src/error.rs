@@ -198,7 +198,9 @@ pub(crate) enum ProtocolError {
     Unauthenticated,
     #[error("unbalanced quotes in request")]
     Quotes,
-    #[error("ASYNC takes an id from 0 to 2^63-1, and comes before a command or a whole MULTI block")]
+    #[error(
+        "ASYNC takes an id from 0 to 2^63-1 and a DB from 0 to 15, and comes before a command or a whole MULTI block"
+    )]
     Async,
 }
 

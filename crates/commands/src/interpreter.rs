@@ -5,13 +5,13 @@
 
 use std::borrow::Cow;
 
-use skein_data::{Blob, ShardId, TokenUse, parse_integer};
+use skein_data::{Blob, Database, Level, ShardId, TokenUse, parse_integer};
 
 use crate::block::{Block, copy_words, size_of_words};
 use crate::error::{Error, ProtocolError};
 use crate::family::channels::{self, Change, Effect};
 use crate::family::cluster::Topology;
-use crate::family::connection::Database;
+
 use crate::family::inquiry::Inquiry;
 use crate::family::{Client, Context, conditions, scripts};
 use crate::limits::MAX_COMMANDS_BEFORE_LOGIN;
@@ -19,6 +19,7 @@ use crate::login::Login;
 use crate::plan::{Plan, is};
 use crate::reply::{ReplyFormat, Shape};
 use crate::resp::{Protocol, RawCommand, Writer};
+use crate::selection::{self, Selection};
 use crate::subscribers::Kind;
 use crate::survey::SessionRow;
 use crate::table::{self, Action, Command, Control, Local, Scope, Uses};
@@ -82,6 +83,8 @@ pub(crate) struct Unit {
 pub(crate) struct Tag {
     pub id: u64,
     pub is_witnessed: bool,
+    /// The database of its unit, if that is not to be the connection's.
+    pub database: Option<Database>,
 }
 
 /// What must have happened before a command may be interpreted. An `ASYNC` unit does not wait for the pipeline.
@@ -103,9 +106,9 @@ pub(crate) struct Interpreter {
     /// `ONCE` or `REQUIRE` has come without `MULTI`. What follows is the rest of a block that a library replays after a lost
     /// connection, and must not run without them.
     lacks_multi: bool,
-    database: Database,
-    /// What `DISCARD` goes back to.
-    database_at_multi: Database,
+    selection: Selection,
+    /// Whether a `SELECT` had failed before `MULTI`. `DISCARD` goes back to that.
+    had_select_failed: bool,
     /// That of the `ASYNC` unit that is being read.
     tag: Option<Tag>,
     commands_before_login: usize,
@@ -122,8 +125,8 @@ impl Interpreter {
             client: Client::new(client_id, login),
             block: None,
             lacks_multi: false,
-            database: Database::Zero,
-            database_at_multi: Database::Zero,
+            selection: Selection::default(),
+            had_select_failed: false,
             tag: None,
             commands_before_login: 0,
             written_bytes: 0,
@@ -140,6 +143,15 @@ impl Interpreter {
         self.client.visible_shard
     }
 
+    /// The connection's database. The unit that has just been interpreted begins there.
+    pub fn database(&self) -> Database {
+        self.selection.database()
+    }
+
+    fn unit_database(&self) -> Database {
+        self.tag.and_then(|tag| tag.database).unwrap_or_else(|| self.database())
+    }
+
     pub fn is_between_units(&self) -> bool {
         self.block.is_none() && self.tag.is_none() && !self.lacks_multi
     }
@@ -149,6 +161,7 @@ impl Interpreter {
         SessionRow {
             id: *id,
             name: name.clone(),
+            database: self.database(),
             user: credential.as_ref().map_or("default", |it| &it.user).into(),
             library: library.as_deref().cloned().unwrap_or_default(),
             protocol: *protocol as u8,
@@ -197,6 +210,11 @@ impl Interpreter {
     pub fn turn_of(&self, command: &Command, args: Args) -> Option<Turn> {
         match (command.uses, &self.block, command.action) {
             (Uses::Login, ..) => Some(Turn::Alone),
+            (_, None, _) if self.selection.is_pending() => Some(Turn::InOrder),
+            // So no transaction is shared by the commands of two databases, and `CLIENT INFO` shows the right one.
+            (_, None, Action::Control(Control::Select)) if !self.selection.is_named_by(args) => {
+                Some(Turn::InOrder)
+            }
             (Uses::EarlyState, ..) if scripts::acts_at_once(command.name, args) => Some(Turn::Now),
             (Uses::EarlyState, None, _) => Some(Turn::InOrder),
             (Uses::State, None, _) if self.is_async() => Some(Turn::Now),
@@ -262,6 +280,9 @@ impl Interpreter {
     ) -> Option<Unit> {
         let (name, args) = raw.words.split_first().map_or((&[][..], &[][..]), |(name, args)| (*name, args));
         (self.commands, self.last_command) = (self.commands + 1, command.map_or("NULL", |it| it.name));
+        if self.selection.is_pending() && self.block.is_none() && command.is_some() {
+            self.selection.settle();
+        }
         self.commands_before_login = if self.awaits_login() { self.commands_before_login + 1 } else { 0 };
         if self.commands_before_login > MAX_COMMANDS_BEFORE_LOGIN {
             return Some(self.protocol_error(ProtocolError::Unauthenticated));
@@ -276,10 +297,21 @@ impl Interpreter {
             (None, _) if is(name, "POST") || is(name, "Host:") => return Some(self.untagged(Work::Drop)),
             (_, Some(error)) => Err(error),
             (None, None) => Err(Error::unknown_command(name, args)),
-            (Some(command), None) => self.admit(command, args).and_then(|()| self.run(command, args, node)),
+            (Some(command), None) => {
+                self.admit(command, args, node).and_then(|()| self.run(command, args, node))
+            }
         };
         if command.is_some_and(|command| command.name == "select") {
-            self.database.select(args, outcome.is_ok());
+            match (&outcome, &self.block) {
+                (Ok(_), None) => {}
+                // It is only queued, and so ends a failure only by naming the database that stays selected if the block fails.
+                (Ok(_), Some(_))
+                    if matches!(parse_database(args[0], node), Ok(_) | Err(Error::Refused(_))) =>
+                {
+                    self.selection.has_failed &= !self.selection.is_named_by(args)
+                }
+                _ => self.selection.on_failed(args),
+            }
         }
         let work = match outcome {
             Ok(work) => work,
@@ -307,7 +339,7 @@ impl Interpreter {
         Unit { work, tag: None, protocol: self.client.protocol }
     }
 
-    fn admit(&self, command: &Command, args: Args) -> Result<(), Error> {
+    fn admit(&self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<(), Error> {
         use Control::{Async, Discard, Exec, Multi, Quit, Reset};
         if self.lacks_multi
             && !matches!(command.action, Action::Control(Async | Discard | Exec | Quit | Reset))
@@ -315,12 +347,17 @@ impl Interpreter {
             return Err(Error::MultiMissing);
         }
         match (command.action, command.name) {
-            (Action::Control(Exec), _) if self.block.is_some() => self.database.check()?,
-            // Were `MULTI` refused, the rest of its block would run singly after a `SELECT 0`.
+            (Action::Control(Exec), _) if self.block.is_some() => self.selection.check()?,
+            // Were `MULTI` refused, the rest of its block would run singly after a `SELECT`.
             (Action::Control(Async | Discard | Exec | Multi | Quit | Reset), _) => {}
-            // `SELECT 0` needs a login, and `redis-cli --pipe` waits for an `ECHO`.
+            // `SELECT` needs a login, and `redis-cli --pipe` waits for an `ECHO`.
             (_, "select" | "auth" | "hello" | "echo") => {}
-            _ => self.database.check()?,
+            _ => self.selection.check()?,
+        }
+        if let Some(Tag { database: Some(database), .. }) = self.tag
+            && !matches!(command.action, Action::Control(Async | Multi))
+        {
+            unless_unknown(selection::check_level(database, node.level()), node)?;
         }
         command.check_arity(args.len() + 1)?;
         if self.only_listens()
@@ -366,7 +403,7 @@ impl Interpreter {
                 self.plan_alone(command, args, node)?
             }
             Action::Script(call) => {
-                let mut plan = Box::<Plan>::default();
+                let mut plan = Plan::boxed(self.unit_database());
                 let shape = scripts::plan(&mut plan, call.parse(args, self.client.login.rights(), node)?)?;
                 Work::Run(plan, ReplyFormat::Command(shape))
             }
@@ -430,13 +467,26 @@ impl Interpreter {
             }),
             Action::Control(Control::Unwatch) => block.queue(command.name, args, |_| Ok(Shape::Ok)),
             Action::Control(Control::Time) => block.queue_time(),
+            Action::Control(Control::Select) => block.queue(command.name, args, |plan| {
+                let database = match parse_database(args[0], node) {
+                    Err(Error::Refused(_)) => {
+                        plan.is_incomplete = true;
+                        return Ok(Shape::Ok);
+                    }
+                    parsed => parsed?,
+                };
+                // What follows an `ASYNC` block does not wait for it, and so must not depend on it.
+                let is_lasting = self.tag.is_none() && database != plan.database;
+                plan.database = database;
+                Ok(if is_lasting { Shape::Select(self.selection.pending(), database) } else { Shape::Ok })
+            }),
             _ => block.queue(command.name, args, |plan| add_steps(plan, command, args, node)),
         }
     }
 
     /// Makes a command a transaction of its own.
     fn plan_alone(&mut self, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Work, Error> {
-        let mut plan = Box::<Plan>::default();
+        let mut plan = Plan::boxed(self.unit_database());
         plan.visible_shard = self.client.visible_shard.map(|shard| (shard, node.slot_map().clone()));
         let shape = add_steps(&mut plan, command, args, node)?;
         if let Some(parse) = command.waits {
@@ -455,17 +505,25 @@ impl Interpreter {
         Ok(Some(match (control, &mut self.block) {
             (Control::Async, block) => {
                 let id = parse_integer(args[0]).and_then(|id| u64::try_from(id).ok());
-                let is_witnessed = match args {
-                    [_] => false,
-                    [_, option] if is(option, "WITNESSED") => true,
+                let (is_witnessed, options) = match &args[1..] {
+                    [option, rest @ ..] if is(option, "WITNESSED") => (true, rest),
+                    options => (false, options),
+                };
+                let database = match options {
+                    [] => None,
+                    // The unit must not run in another database, whatever is wrong.
+                    [option, number] if is(option, "DB") => {
+                        Some(selection::parse(number, Level::NEWEST).or(Err(ProtocolError::Async))?)
+                    }
                     _ => return Err(Error::Arity("async")),
                 };
                 let id = id.filter(|_| block.is_none() && self.tag.is_none()).ok_or(ProtocolError::Async)?;
-                self.tag = Some(Tag { id, is_witnessed });
+                self.tag = Some(Tag { id, is_witnessed, database });
                 return Ok(None);
             }
             (Control::Multi, None) => {
-                (self.block, self.database_at_multi) = (Some(Block::new()), self.database);
+                self.block = Some(Block::new(self.unit_database()));
+                self.had_select_failed = self.selection.has_failed;
                 Work::Reply(OK)
             }
             (Control::Multi, Some(_)) => self.non_fatal_error("MULTI calls can not be nested")?,
@@ -486,12 +544,11 @@ impl Interpreter {
             }
             (Control::Discard, block) => {
                 block.take().ok_or(Error::Invalid("DISCARD without MULTI"))?;
-                self.database = self.database_at_multi;
+                self.selection.has_failed = self.had_select_failed;
                 Work::Unwatch(OK)
             }
-            (Control::Watch, None) => {
-                conditions::watch(args).map_or_else(Work::FailWatch, |(plan, format)| Work::Run(plan, format))
-            }
+            (Control::Watch, None) => conditions::watch(self.database(), args)
+                .map_or_else(Work::FailWatch, |(plan, format)| Work::Run(plan, format)),
             (Control::Watch, Some(_)) => self.non_fatal_error("WATCH inside MULTI is not allowed")?,
             (Control::Unwatch, _) => Work::Unwatch(OK),
             (Control::Once, block) => {
@@ -499,11 +556,15 @@ impl Interpreter {
                 Work::Reply(QUEUED)
             }
             (Control::Outcome, _) => {
-                let mut plan = Box::<Plan>::default();
+                let mut plan = Plan::boxed(self.unit_database());
                 plan.set_token(args, TokenUse::Outcome)?;
                 Work::Run(plan, ReplyFormat::Command(Shape::Outcome))
             }
             (Control::Time, _) => Work::Run(Box::default(), ReplyFormat::Command(Shape::Time(0))),
+            (Control::Select, _) => {
+                self.selection.select(parse_database(args[0], node)?);
+                Work::Reply(OK)
+            }
             (Control::Reset, _) => self.reset(),
             (Control::Quit, _) => Work::Quit(OK),
         }))
@@ -512,7 +573,7 @@ impl Interpreter {
     fn reset(&mut self) -> Work {
         let was_subscribed = self.client.subscriptions.is_some();
         self.client.reset();
-        (self.block, self.lacks_multi, self.database) = (None, false, Database::Zero);
+        (self.block, self.lacks_multi, self.selection) = (None, false, Selection::default());
         match was_subscribed {
             true => Work::Subscribe(Box::new(Change {
                 client: self.client.id,
@@ -541,7 +602,12 @@ impl Interpreter {
         Some(match &mut self.block {
             Some(_) if matches!(action, Some(Action::Control(Control::Exec))) => {
                 self.block = None;
-                Work::Unwatch(encode_error(&error.aborts()))
+                // A block that is refused may have committed before, which `EXECABORT` would deny.
+                Work::Unwatch(encode_error(&if matches!(error, Error::Refused(_)) {
+                    error
+                } else {
+                    error.aborts()
+                }))
             }
             Some(block) if self.tag.is_some() => {
                 block.abort(error.aborts());
@@ -563,13 +629,25 @@ impl Interpreter {
     }
 }
 
+fn parse_database(word: &[u8], node: &dyn NodeInfo) -> Result<Database, Error> {
+    unless_unknown(selection::parse(word, node.level()), node)
+}
+
+/// Turns the lack of a level into a refusal, if the cluster may have it.
+fn unless_unknown<T>(result: Result<T, Error>, node: &dyn NodeInfo) -> Result<T, Error> {
+    match result {
+        Err(Error::LevelNotActive { .. }) if !node.knows_level() => Err(Error::level_is_unknown()),
+        other => other,
+    }
+}
+
 fn raw(words: &[Blob]) -> RawCommand<'_> {
     RawCommand { words: words.iter().map(|word| &word[..]).collect(), oversized: None }
 }
 
 /// Whether such a command becomes part of an open block. The others steer it.
 fn is_queued(action: Action) -> bool {
-    !matches!(action, Action::Control(control) if !matches!(control, Control::Unwatch | Control::Time))
+    !matches!(action, Action::Control(control) if !matches!(control, Control::Unwatch | Control::Time | Control::Select))
 }
 
 fn add_steps(plan: &mut Plan, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Shape, Error> {

@@ -35,6 +35,7 @@ mod resp;
 mod saved_answer;
 pub mod script;
 mod script_cache;
+mod selection;
 mod session;
 mod shares;
 mod slow_log;

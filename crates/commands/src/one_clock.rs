@@ -38,7 +38,7 @@ impl<'a> OneClock<'a> {
 
     pub fn admits(&mut self, steps: &[Step]) -> bool {
         steps.iter().filter(|step| step.shows_time() >= Some(self.precision)).all(|step| {
-            let shard = self.slots.shard_of(&step.key.name);
+            let shard = self.slots.shard_of(&step.key);
             *self.shard.get_or_insert(shard) == shard
         })
     }

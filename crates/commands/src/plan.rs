@@ -4,7 +4,8 @@ use std::hash::{BuildHasher, RandomState};
 
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Blob, Key, Op, Output, ShardId, SlotMap, Step, StreamId, Token, TokenUse, Transaction, parse_integer,
+    Blob, Database, Key, Level, Op, Output, ShardId, SlotMap, Space, Step, StreamId, Token, TokenUse,
+    Transaction, parse_integer,
 };
 
 use crate::Args;
@@ -14,6 +15,8 @@ use crate::error::Error;
 #[derive(Default)]
 pub(crate) struct Plan {
     pub transaction: Transaction,
+    /// That of the keys and the token that are added next.
+    pub database: Database,
     /// The plan belongs to a `MULTI` block, so a command such as `MSETNX` must not reject the whole transaction just to
     /// reply 0.
     pub is_block: bool,
@@ -22,11 +25,14 @@ pub(crate) struct Plan {
     /// The shard whose slots `SCAN` and the like cover, by this map, unless they cover all.
     pub visible_shard: Option<(ShardId, SlotMap)>,
     /// The active level, for a command whose steps depend on it.
-    pub level: skein_data::Level,
+    pub level: Level,
+    /// A flush has taken database 0 for the only one, as it is at that level.
+    pub omits_databases: bool,
     /// A command is missing, since the node could not tell whether its level is active.
     pub is_incomplete: bool,
     payload_bytes: usize,
     skipped_positions: usize,
+    shared_positions: usize,
     /// Set for a script's calls, which must draw the same elements when the script is run again.
     pub seed: Option<u64>,
     pub waiting: Option<Box<Waiting>>,
@@ -51,9 +57,13 @@ pub(crate) enum Goal {
 }
 
 impl Plan {
-    pub fn for_block(steps: usize) -> Self {
+    pub fn boxed(database: Database) -> Box<Self> {
+        Box::new(Self { database, ..Self::default() })
+    }
+
+    pub fn for_block(database: Database, steps: usize) -> Self {
         let transaction = Transaction { steps: Vec::with_capacity(steps), token: None };
-        Self { transaction, is_block: true, ..Self::default() }
+        Self { transaction, database, is_block: true, ..Self::default() }
     }
 
     /// Clears the plan for a script's next call.
@@ -63,17 +73,23 @@ impl Plan {
     }
 
     /// A resend may have committed at a higher level, so it must not get an error that passes for its outcome.
-    pub fn level_refusal(&self, _: &dyn crate::NodeInfo) -> Option<Error> {
-        self.is_incomplete.then(Error::level_is_unknown)
+    pub fn level_refusal(&self, node: &dyn crate::NodeInfo) -> Option<Error> {
+        let may_have_databases = || !node.knows_level() || node.level() >= Level::DATABASES;
+        (self.is_incomplete || (self.omits_databases && may_have_databases())).then(Error::level_is_unknown)
     }
 
     pub fn next_position(&self) -> u32 {
-        (self.steps().len() + self.skipped_positions) as u32
+        (self.steps().len() + self.skipped_positions - self.shared_positions) as u32
     }
 
     /// Leaves a gap before the next step. It is only for a block with a procedure, which is never merged with others.
     pub fn skip_positions(&mut self, count: usize) -> Result<(), Error> {
         self.reserve(count, 0).map(|()| self.skipped_positions += count)
+    }
+
+    /// Gives the next step the position of the last. It is only for a block with a token, which is never merged with others.
+    pub fn share_position(&mut self) {
+        self.shared_positions += 1;
     }
 
     /// The seed for a command that picks elements at random. It travels in the step, so all replicas pick the same.
@@ -109,7 +125,7 @@ impl Plan {
     pub fn push(&mut self, key: &[u8], op: Op) -> Result<(), Error> {
         // A command on a hash repeats its key for each of up to thousands of fields. Those steps share one copy.
         let repeated = self.steps().last().map(|step| &step.key.name).filter(|name| name[..] == *key);
-        self.push_key(Key::data(repeated.cloned().map_or_else(|| name(key), Ok)?), op)
+        self.push_key(self.database.key(repeated.cloned().map_or_else(|| name(key), Ok)?), op)
     }
 
     pub fn push_key(&mut self, key: Key, op: Op) -> Result<(), Error> {
@@ -124,7 +140,7 @@ impl Plan {
 
     /// Counts steps and bytes against the transaction's limits, or fails if they do not fit.
     pub fn reserve(&mut self, steps: usize, bytes: usize) -> Result<(), Error> {
-        if self.next_position() as usize + steps > MAX_STEPS
+        if self.steps().len() + self.skipped_positions + steps > MAX_STEPS
             || self.payload_bytes + bytes > MAX_TRANSACTION_BYTES
         {
             return Err(Error::TransactionTooLarge);
@@ -142,7 +158,8 @@ impl Plan {
             }
             _ => return Err(Error::Syntax),
         };
-        self.transaction.token = Some(Token { key: Key::token(name(args[0])?), sent_ms, purpose });
+        self.transaction.token =
+            Some(Token { key: Space::Token.of(self.database).key(name(args[0])?), sent_ms, purpose });
         Ok(())
     }
 }

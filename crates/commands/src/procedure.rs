@@ -9,7 +9,7 @@
 //! - It reads whatever can fail before it writes, because a Lua script may catch its error and go on.
 
 use skein_data::script::{Eval, Recorder};
-use skein_data::{Blob, Key, Level, Op, Output, Step, ValueType};
+use skein_data::{Blob, Database, Level, Op, Output, Step, ValueType};
 
 use crate::Args;
 use crate::error::Error;
@@ -49,7 +49,8 @@ pub(crate) fn plan(
         return Ok(shape);
     }
     let eval = Eval::procedure(command, args.iter().map(|word| Blob::new(word)).collect(), writes);
-    plan.push_key(Key::data(Blob::default()), Op::Eval(Box::new(Eval { level, ..eval }))).map(|()| shape)
+    plan.push_key(plan.database.key(Blob::default()), Op::Eval(Box::new(Eval { level, ..eval })))
+        .map(|()| shape)
 }
 
 /// A procedure's access to the data.
@@ -57,9 +58,18 @@ pub(crate) struct Access<'r, 'a> {
     pub recorder: &'r mut Recorder<'a>,
     /// The position of all its steps.
     pub position: u32,
+    /// That of the keys which it names.
+    pub database: Database,
+    /// The active level.
+    pub level: Level,
 }
 
-impl Access<'_, '_> {
+impl<'a> Access<'_, 'a> {
+    /// The same access to the keys of another database.
+    pub fn to(&mut self, database: Database) -> Access<'_, 'a> {
+        Access { recorder: self.recorder, database, ..*self }
+    }
+
     /// Runs an operation and returns its output. The transaction commits only if the output is still the same then.
     pub fn read(&mut self, key: &[u8], op: impl Into<Op>) -> Result<Output, Error> {
         let step = self.step(key, op.into())?;
@@ -84,11 +94,11 @@ impl Access<'_, '_> {
 
     /// See [`Recorder::size_hint`]. It must come just after a read of the key.
     pub fn size_hint(&mut self, key: &[u8]) -> u64 {
-        self.recorder.size_hint(&Key::data(key))
+        self.recorder.size_hint(&self.database.key(key))
     }
 
     fn step(&self, key: &[u8], op: Op) -> Result<Step, Error> {
-        let step = Step { position: self.position, key: Key::data(name(key)?), op };
+        let step = Step { position: self.position, key: self.database.key(name(key)?), op };
         let fits = self.recorder.has_room(std::slice::from_ref(&step));
         if fits { Ok(step) } else { Err(Error::TransactionTooLarge) }
     }

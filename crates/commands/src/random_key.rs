@@ -56,7 +56,7 @@ impl Draw {
         // Each pass ends its candidates with a whole group, and the next looks into that of the drawn key.
         let bits = if self.bits.is_none() { CURSOR_BITS_IN_SLOT } else { CURSOR_BITS_IN_FAMILY };
         let are_grouped = |one: &Blob, other: &Blob| {
-            slot_of(one) == slot_of(other)
+            (!rest.database.is_zero() || slot_of(one) == slot_of(other))
                 && (bits == CURSOR_BITS_IN_SLOT || family_of(one) == family_of(other))
         };
         let neighbours = found.iter().skip(CANDIDATES).take_while(|name| are_grouped(name, last));

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use skein_data::script::{Cause, ScriptFailure};
-use skein_data::{Answer, Blob, Key, Output, Rejection, Score, StepError, ValueType};
+use skein_data::{Answer, Blob, Database, Key, Output, Rejection, Score, StepError, ValueType};
 
 use crate::error::Error;
 use crate::filter::{Filter, kind_name};
@@ -14,6 +14,7 @@ use crate::group_reply::GroupShape;
 use crate::key_scan::KeyScan;
 use crate::resp::{Writer, score_text};
 use crate::saved_answer::{Outline, Traces, is_ambiguous, translate, without_number};
+use crate::selection::Pending;
 use crate::stream_reply::StreamShape;
 
 /// The outputs of some steps, with their positions.
@@ -54,6 +55,8 @@ pub(crate) enum Shape {
     AllOrNone,
     /// `OK`. The outputs are the versions of these keys, for the session to remember.
     Watch(Box<[Key]>),
+    /// `OK`, which selects this database for the connection.
+    Select(Pending, Database),
     /// How a token's transaction ended.
     Outcome,
     /// A reply that needs no shard, and was written when its command was queued.
@@ -271,6 +274,10 @@ impl Shape {
             Self::Counts(names) => write_counts(names, outputs, out),
             Self::Union => write_union(outputs, out),
             Self::AllOrNone => out.integer(1),
+            Self::Select(pending, database) => {
+                pending.select(*database);
+                out.ok()
+            }
             Self::Outcome => out.status("COMMITTED"),
             Self::Written(reply) => out.raw(reply),
             Self::Time(unix_us) => write_time(*unix_us, out),

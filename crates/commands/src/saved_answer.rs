@@ -29,7 +29,7 @@ pub(crate) struct Traces {
 
 impl Traces {
     pub fn of(steps: &[Step]) -> Self {
-        let is_silent = |op: &Op| matches!(op, Op::Set(_) | Op::Add(_) | Op::Require(_) | Op::Flush);
+        let is_silent = |op: &Op| matches!(op, Op::Set(_) | Op::Add(_) | Op::Require(_)) || op.flushes();
         Self {
             outputs: steps.iter().filter(|step| !is_silent(&step.op)).count() as u16,
             can_decline: matches!(steps, [Step { op: Op::Require(_), .. }, ..]),

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use skein_data::{Database, ShardId};
+
 /// Something that takes the node a moment to find out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Survey {
@@ -69,6 +71,7 @@ pub struct ClientRow {
 pub struct SessionRow {
     pub(crate) id: u64,
     pub(crate) name: String,
+    pub(crate) database: Database,
     pub(crate) user: String,
     pub(crate) library: [String; 2],
     pub(crate) protocol: u8,
@@ -110,8 +113,8 @@ pub struct Figures {
     pub input_bytes: u64,
     pub output_bytes: u64,
     pub evicted_clients: u64,
-    /// By shard, as of the last [`Survey::Keys`].
-    pub keys: Vec<(skein_data::ShardId, KeyCount)>,
+    /// By shard and database, as of the last [`Survey::Keys`].
+    pub keys: Vec<(ShardId, Database, KeyCount)>,
 }
 
 impl SessionRow {

@@ -106,7 +106,7 @@ impl Verdict {
             Self::DecidedByToken(answer) => answer.size_bytes(),
             Self::Stale(snapshot) => snapshot.size_bytes(),
             Self::ScriptFailed(failure) => failure.size_bytes(),
-            Self::Due(keys) => keys.iter().map(|due| OUTPUT_BYTES + due.name.len()).sum(),
+            Self::Due(keys) => keys.iter().map(|due| OUTPUT_BYTES + due.key.name.len()).sum(),
             Self::SizesOnly(sizes) => OUTPUT_BYTES * sizes.len(),
             Self::WrongGuess(guesses) => OUTPUT_BYTES * guesses.len(),
             Self::Batch(batch) => batch.members.iter().map(|it| OUTPUT_BYTES + it.verdict.size_bytes()).sum(),

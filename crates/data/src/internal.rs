@@ -1,13 +1,13 @@
 //! The transactions that a node makes for itself: expiring keys, and the batches of a [`Walk`].
 
-use crate::{Blob, Due, ExpiryOp, Key, KeySource, Op, Part, Step, Transaction, Walk, WalkResult};
+use crate::{Blob, Due, ExpiryOp, KeySource, Op, Part, Step, Transaction, Walk, WalkResult};
 
 impl Due {
     /// The transaction that expires these keys.
     pub fn expire(all: impl IntoIterator<Item = Self>) -> Transaction {
-        let step = |(Self { deadline_ms, name }, position)| Step {
+        let step = |(Self { deadline_ms, key }, position)| Step {
             position,
-            key: Key::data(name),
+            key,
             op: ExpiryOp::Expire(deadline_ms).into(),
         };
         Transaction { steps: all.into_iter().zip(0..).map(step).collect(), token: None }
@@ -17,16 +17,19 @@ impl Due {
 impl Walk {
     /// The request for this walk.
     pub fn request(self) -> Transaction {
-        let step = Step { position: 0, key: Key::all(), op: Op::Walk(Box::new(self)) };
+        let step = Step { position: 0, key: self.database.all_keys(), op: Op::Walk(Box::new(self)) };
         Transaction { steps: vec![step], token: None }
     }
 }
 
 impl WalkResult {
     /// The read that tells what has become of the due keys, if there are any.
-    pub fn read_due(&self) -> Option<Transaction> {
-        let step =
-            |(name, position): (&Blob, _)| Step { position, key: Key::data(name.clone()), op: Op::Type };
+    pub fn read_due(&self, walk: &Walk) -> Option<Transaction> {
+        let step = |(name, position): (&Blob, _)| Step {
+            position,
+            key: walk.database.key(name.clone()),
+            op: Op::Type,
+        };
         let steps: Vec<_> = self.due.iter().zip(0..).map(step).collect();
         (!steps.is_empty()).then_some(Transaction { steps, token: None })
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 
 use crate::{
-    Collection, Due, Export, Exported, Key, Record, Space, View, Walk, WalkResult, Write, cursor_at, slot_of,
+    Collection, Due, Export, Exported, InSlot, Key, Record, Space, View, Walk, WalkResult, Write, cursor_at,
 };
 
 /// A shard's records, or a whole database's.
@@ -38,7 +38,9 @@ impl MapStore for Records {
         for (key, record) in writes {
             match record {
                 Some(record) => _ = self.insert(key, record),
-                None if key.space == Space::All => self.retain(|key, _| !key.space.is_flushed()),
+                None if key.space == Space::All => {
+                    self.retain(|it, _| it.database != key.database || !it.space.is_flushed())
+                }
                 None => _ = self.remove(&key),
             }
         }
@@ -47,15 +49,14 @@ impl MapStore for Records {
     fn drop_orphans(&mut self) -> bool {
         let find = |key: &Key| Ok::<_, Infallible>(View::get(self, key));
         let is_orphan =
-            |key: &&Key| key.space == Space::Page && Collection::needs_page(&key.name, find) == Ok(false);
+            |key: &&Key| key.space == Space::Page && Collection::needs_page(key, find) == Ok(false);
         let orphans: Vec<_> = self.keys().filter(is_orphan).cloned().collect();
         orphans.iter().filter_map(|key| self.remove(key)).count() > 0
     }
 
     fn drop_stale_deadlines(&mut self) {
         for due in self.due(u64::MAX) {
-            let deadline_ms =
-                Self::get(self, &Key::data(due.name.clone())).and_then(|record| record.deadline_ms);
+            let deadline_ms = Self::get(self, &due.key).and_then(|record| record.deadline_ms);
             if deadline_ms != Some(due.deadline_ms) {
                 self.remove(&due.entry());
             }
@@ -63,10 +64,12 @@ impl MapStore for Records {
     }
 
     fn due(&self, now_ms: u64) -> Vec<Due> {
-        let entries =
-            self.keys().filter(|key| key.space == Space::Deadline).map(|key| Due::in_entry(&key.name));
-        let passed = entries.take_while(|(deadline_ms, _)| *deadline_ms <= now_ms);
-        passed.map(|(deadline_ms, name)| Due { deadline_ms, name: name.into() }).collect()
+        let entries = self.keys().filter(|key| key.space == Space::Deadline);
+        let mut due = Vec::from_iter(
+            entries.map(|key| Due::of_entry(key.database, &key.name)).filter(|due| due.deadline_ms <= now_ms),
+        );
+        due.sort_unstable();
+        due
     }
 
     fn export(&self, export: &Export) -> Exported {
@@ -88,7 +91,8 @@ impl MapStore for Records {
 
     fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> WalkResult {
         let is_met = |(key, _): &(&Key, &Record)| {
-            key.space == Space::Data && (walk.cursor..end).contains(&cursor_at(slot_of(&key.name)))
+            key.section() == Space::Data.of(walk.database)
+                && (walk.cursor..end).contains(&cursor_at(key.slot()))
         };
         let mut walked = WalkResult { next: end, source: walk.source, ..WalkResult::default() };
         for (key, record) in self.iter().filter(is_met) {

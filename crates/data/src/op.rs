@@ -48,7 +48,8 @@ pub enum Op {
     Expiry(Box<ExpiryOp>),
     /// Reads or changes a hash, a set, a sorted set, a list or a stream.
     Collection(Box<CollectionOp>),
-    /// Removes all keys. Its own key is [`Key::all`](crate::Key::all), and it goes to every shard. No output.
+    /// Ends a `FLUSHALL`: removes the keys of database 0, once the steps before it have removed those of any others. Its own key is
+    /// [`Key::all`](crate::Key::all), and it goes to every shard. No output.
     Flush,
     /// A leg of a walk over all keys, or the taking of its snapshot. It is the only step of its request; see [`Walk::request`].
     Walk(Box<Walk>),
@@ -78,12 +79,14 @@ pub enum Op {
     Control(Box<Control>),
     /// Sends a message to a channel's subscribers, if the transaction takes effect.
     Publish(Box<Publish>),
-    /// A step for a script's `KEYS`. Its key is one of the only slot that can match, or else [`Key::all`](crate::Key::all).
+    /// A step for a script's `KEYS`. Its key is one of the only slot that can match, or else [`Key::all`](crate::Key::all). That also names the database.
     Listing(Box<Listing>),
     /// Ends the read of a woken `XREAD` of one stream, and lets the leader answer with entries that have gone meanwhile. It is never logged. No output.
     Missed(Box<Missed>),
     /// Tells of subscribers. Its key is a channel, or else [`Key::all`](crate::Key::all).
     Headcount(Box<crate::Headcount>),
+    /// Removes the keys of one database. Its own key stands for [all of them](crate::Database::all_keys). It needs level 4. No output.
+    FlushDatabase,
 }
 
 impl Op {
@@ -109,6 +112,12 @@ impl Op {
         if let CollectionOp::Stream(op) = &mut **op { Some(op) } else { None }
     }
 
+    /// Whether it removes all keys of its key's database.
+    #[inline]
+    pub fn flushes(&self) -> bool {
+        matches!(self, Self::Flush | Self::FlushDatabase)
+    }
+
     /// Whether the operation can change its key.
     pub fn writes(&self) -> bool {
         match self {
@@ -120,7 +129,7 @@ impl Op {
             Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => false,
             Self::Listing(_) | Self::Missed(_) | Self::Headcount(_) => false,
             Self::Control(control) => !control.is_mark(),
-            Self::Publish(_) => true,
+            Self::Publish(_) | Self::FlushDatabase => true,
             Self::Expiry(op) => !op.only_reads(),
             Self::String(op) => op.writes(),
             Self::Collection(op) => op.writes(),
@@ -171,7 +180,7 @@ impl Op {
         match self {
             Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) | Self::RequireBefore(_) => true,
             Self::Exists | Self::Type | Self::Length | Self::Version | Self::Walk(_) => true,
-            Self::Inspect(_) | Self::Listing(_) => true,
+            Self::Inspect(_) | Self::Listing(_) | Self::FlushDatabase => true,
             Self::Headcount(_) => !self.outputs_value(),
             // A full shard must still be able to give slots away.
             Self::Control(control) => !matches!(control.action, ControlOp::Load { .. } | ControlOp::Fill(..)),

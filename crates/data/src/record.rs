@@ -127,13 +127,13 @@ pub struct Snapshot {
 }
 
 impl Collection {
-    /// Whether the page or slot called `name` is still in use. `find` looks up the key that it was written for.
+    /// Whether this page or slot is still in use. `find` looks up the key that it was written for.
     pub fn needs_page<E>(
-        name: &[u8],
+        page: &Key,
         find: impl FnOnce(&Key) -> Result<Option<Record>, E>,
     ) -> Result<bool, E> {
-        let (owner, number) = Self::in_page_name(name);
-        let value = find(&Key::data(owner))?.map(|record| record.value);
+        let (_, number) = Self::in_page_name(&page.name);
+        let value = find(&page.to_data())?.map(|record| record.value);
         Ok(value.as_ref().and_then(Value::collection).is_some_and(|collection| collection.has_page(number)))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Roster, RosterChange, SLOTS, ShardId, Timestamp, slot_of};
+use crate::{InSlot, Roster, RosterChange, SLOTS, ShardId, Timestamp};
 
 /// A lookup starts from the range in which its group of this many slots begins.
 const GROUP_SLOTS: u16 = 16;
@@ -196,10 +196,10 @@ impl SlotMap {
         self.range_of(slot).owner
     }
 
-    /// The shard on which the key or token `name` lives.
+    /// The shard on which a key or a token lives.
     #[inline]
-    pub fn shard_of(&self, name: &[u8]) -> ShardId {
-        self.owner(slot_of(name))
+    pub fn shard_of(&self, key: &(impl InSlot + ?Sized)) -> ShardId {
+        self.owner(key.slot())
     }
 
     /// All ranges, in order.

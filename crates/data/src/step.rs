@@ -39,7 +39,7 @@ pub(crate) fn serialize<S: Serializer>(steps: &[Step], serializer: S) -> Result<
             {
                 StepKey::Repeated
             }
-            Space::Data => StepKey::Data(&key.name),
+            Space::Data if key.database.is_zero() => StepKey::Data(&key.name),
             _ => StepKey::Other(key),
         };
         (position, key, op)

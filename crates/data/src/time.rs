@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Key, Space};
+use crate::{Blob, Database, Key, Space};
 
 /// A shard's time, as one transaction sees it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,20 +42,47 @@ pub enum Deadline {
 
 /// A key and a deadline that was set on it. A key is *due* once its deadline has passed and until it is deleted.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedDue", into = "EncodedDue")]
 pub struct Due {
     /// In the shard's time.
     pub deadline_ms: u64,
-    /// The key's name.
-    pub name: Blob,
+    /// The key.
+    pub key: Key,
+}
+
+/// Only deadlines that have passed are written, and those leave room for the database.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Due")]
+struct EncodedDue {
+    deadline_ms: u64,
+    name: Blob,
+}
+
+impl From<Due> for EncodedDue {
+    fn from(Due { deadline_ms, key }: Due) -> Self {
+        Self { deadline_ms: key.database.pack(deadline_ms), name: key.name }
+    }
+}
+
+impl From<EncodedDue> for Due {
+    fn from(EncodedDue { deadline_ms, name }: EncodedDue) -> Self {
+        let (database, deadline_ms) = Database::unpack(deadline_ms);
+        Self { deadline_ms, key: database.key(name) }
+    }
 }
 
 impl Due {
     /// Its entry in the expiry index. The entries' names sort by deadline.
     pub fn entry(&self) -> Key {
-        Key {
-            space: Space::Deadline,
-            name: [&self.deadline_ms.to_be_bytes()[..], &self.name].concat().into(),
-        }
+        Space::Deadline
+            .of(self.key.database)
+            .key([&self.deadline_ms.to_be_bytes()[..], &self.key.name].concat())
+    }
+
+    /// What the entry with this name stands for.
+    pub fn of_entry(database: Database, name: &[u8]) -> Self {
+        let (deadline_ms, name) = Self::in_entry(name);
+        Self { deadline_ms, key: database.key(name) }
     }
 
     /// The deadline and the key's name in the name of an entry.

@@ -8,7 +8,7 @@ use crate::expected::Expected;
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_PART_WHEN_FULL_BYTES};
 use crate::op::Listing;
 use crate::step::LONG_KEY_BYTES;
-use crate::{ExpiryOp, Key, KeySource, Op, Precision, ShardId, SlotMap, Space, Step, Token};
+use crate::{Databases, ExpiryOp, Key, KeySource, Op, Precision, ShardId, SlotMap, Space, Step, Token};
 
 /// What a client asks for, to be done atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ impl Part {
     /// Whether all its steps and its token go to `shard` under this map.
     pub fn is_for(&self, shard: ShardId, slots: &SlotMap) -> bool {
         self.steps.iter().all(|step| step.shards(slots).contains(&shard))
-            && self.token.iter().all(|token| slots.shard_of(&token.key.name) == shard)
+            && self.token.iter().all(|token| slots.shard_of(&token.key) == shard)
     }
 
     /// The key of the step at this index. The index after the last step stands for the token.
@@ -121,19 +121,36 @@ impl Part {
         self.listings().any(|(_, listing)| listing.checked().is_some())
     }
 
-    /// Whether it removes all of its shard's keys, and so conflicts with everything there.
+    /// Whether it removes all keys of a database, and so conflicts with everything on its shard.
     pub fn flushes(&self) -> bool {
-        self.steps.iter().any(|step| matches!(step.op, Op::Flush))
+        self.steps.iter().any(|step| step.op.flushes())
+    }
+
+    /// The databases that it flushes.
+    pub fn flushed(&self) -> Databases {
+        self.steps.iter().filter(|step| step.op.flushes()).map(|step| step.key.database).collect()
     }
 }
 
 impl Step {
+    /// The `KEYS` of its script, if it has one. Its own key names the database in which that begins.
+    pub fn declared_keys(&self) -> impl Iterator<Item = Key> {
+        let names = if let Op::Eval(eval) = &self.op { &eval.words[..eval.keys] } else { &[] };
+        names.iter().map(|name| self.key.database.key(name.clone()))
+    }
+
     /// Its key, if running it reads that.
     #[inline]
     pub fn lookup(&self) -> Option<&Key> {
         let is_blind = matches!(
             self.op,
-            Op::Set(_) | Op::Flush | Op::Walk(_) | Op::Control(_) | Op::Listing(_) | Op::Headcount(_)
+            Op::Set(_)
+                | Op::Flush
+                | Op::FlushDatabase
+                | Op::Walk(_)
+                | Op::Control(_)
+                | Op::Listing(_)
+                | Op::Headcount(_)
         );
         (self.op.uses_key() && !is_blind).then_some(&self.key)
     }
@@ -161,14 +178,19 @@ impl Step {
         self.key.name.len() + self.op.payload_bytes()
     }
 
+    /// Whether it flushes database 0, and so goes to every shard.
+    pub fn flushes_every_shard(&self) -> bool {
+        self.op.flushes() && self.key.database.is_zero()
+    }
+
     fn shards(&self, slots: &SlotMap) -> Vec<ShardId> {
         match &self.op {
             Op::Control(control) => control.shards(),
-            Op::Flush => slots.active().collect(),
+            _ if self.flushes_every_shard() => slots.active().collect(),
             Op::Listing(_) | Op::Headcount(_) if self.key.space == Space::All => slots.active().collect(),
             Op::Walk(walk) if walk.source == KeySource::NewSnapshot => walk.shards(slots),
             Op::Walk(walk) => vec![slots.owner(walk.slot())],
-            _ => vec![slots.shard_of(&self.key.name)],
+            _ => vec![slots.shard_of(&self.key)],
         }
     }
 }
@@ -195,8 +217,10 @@ impl Transaction {
     pub fn join(parts: impl ExactSizeIterator<Item = Part>) -> Self {
         let (mut whole, has_several) = (Self::default(), parts.len() > 1);
         for (at, Part { steps, token, .. }) in parts.enumerate() {
-            // Every part has each step on all keys.
-            whole.steps.extend(steps.into_iter().filter(|step| at == 0 || step.key.space != Space::All));
+            // Every part has each step on all keys of database 0.
+            whole
+                .steps
+                .extend(steps.into_iter().filter(|step| at == 0 || step.key.section() != Space::All.into()));
             whole.token = whole.token.or(token);
         }
         if has_several {
@@ -215,17 +239,17 @@ impl Transaction {
                     part_for(&mut parts, shard).steps.push(step.clone());
                 }
             }
-        } else if let Some(first) = steps.first().map(|step| slots.shard_of(&step.key.name)) {
+        } else if let Some(first) = steps.first().map(|step| slots.shard_of(&step.key)) {
             // Most steps, and often all, go where the first one does. Those stay where they are.
             let mut shards = SmallVec::<[ShardId; 8]>::new();
-            let mut last_long_key: Option<(crate::Blob, ShardId)> = None;
+            let mut last_long_key: Option<(Key, ShardId)> = None;
             let elsewhere = |step: &mut Step| {
                 // Thousands of steps can share one long key, and comparing it is far cheaper than its CRC.
-                let name = &step.key.name;
+                let key = &step.key;
                 let shard = match &last_long_key {
-                    _ if name.len() < LONG_KEY_BYTES => slots.shard_of(name),
-                    Some((last, shard)) if last == name => *shard,
-                    _ => last_long_key.insert((name.clone(), slots.shard_of(name))).1,
+                    _ if key.name.len() < LONG_KEY_BYTES => slots.shard_of(key),
+                    Some((last, shard)) if last == key => *shard,
+                    _ => last_long_key.insert((key.clone(), slots.shard_of(key))).1,
                 };
                 shards.extend((shard != first).then_some(shard));
                 shard != first
@@ -238,7 +262,7 @@ impl Transaction {
                 .for_each(|(step, shard)| part_for(&mut parts, shard).steps.push(step));
         }
         if let Some(token) = self.token {
-            let shard = slots.shard_of(&token.key.name);
+            let shard = slots.shard_of(&token.key);
             part_for(&mut parts, shard).token = Some(token);
         }
         if parts.len() > 1 {

@@ -1,6 +1,6 @@
 //! No protocol can read two clocks at one instant, so a transaction with `PTTL`s of two shards fails.
 
-use crate::{Key, Op, Precision, SlotMap, Step, Transaction};
+use crate::{Op, Precision, SlotMap, Step, Transaction};
 
 /// What its client is told.
 pub const PTTL_OF_TWO_SHARDS: &str = "ERR PTTL can read only one shard in a block or script; use TTL or PEXPIRETIME, \
@@ -10,8 +10,8 @@ impl Transaction {
     /// The first `PTTL` of a second shard.
     pub fn second_clock(&self, slots: &SlotMap) -> Option<&Step> {
         let mut pttls = self.steps.iter().filter(|step| step.shows_time() == Some(Precision::Millis));
-        let shard = slots.shard_of(&pttls.next()?.key.name);
-        pttls.find(|step| slots.shard_of(&step.key.name) != shard)
+        let shard = slots.shard_of(&pttls.next()?.key);
+        pttls.find(|step| slots.shard_of(&step.key) != shard)
     }
 
     /// Turns such a block without scripts into one that only fails. It is still sent, because its token may have saved another answer.
@@ -23,7 +23,7 @@ impl Transaction {
 
     /// Turns it into a transaction of one shard that only fails with `error`, in the place of `step`.
     pub fn fail_at(&mut self, step: Step, error: &'static str) {
-        let key = Key::data(self.token.as_ref().map_or(&step.key, |token| &token.key).name.clone());
+        let key = self.token.as_ref().map_or(&step.key, |token| &token.key).to_data();
         self.steps = vec![Step { position: step.position, key, op: Op::Fail(error.into()) }];
     }
 }

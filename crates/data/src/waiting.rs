@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, StreamId, Value, ValueType};
+use crate::{Blob, Key, StreamId, Value, ValueType};
 
 /// Names a blocked client on its node.
 pub type WaiterId = u64;
@@ -20,8 +20,8 @@ pub enum Want {
     NewTo(Blob),
 }
 
-/// The name of a key, and what is wanted of it.
-pub type AwaitedKey = (Blob, Want);
+/// A key, and what is wanted of it.
+pub type AwaitedKey = (Key, Want);
 
 /// What a value has for those who wait.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Glob, KeySource, Output, SLOTS, ShardId, SlotMap, WalkResult};
+use crate::{Blob, Database, Glob, KeySource, Output, SLOTS, ShardId, SlotMap, WalkResult};
 
 /// A cursor's bits below its slot, whose meaning is up to the store. With these, a cursor fits in the 53 bits that
 /// survive in clients whose numbers are floats.
@@ -39,7 +39,10 @@ pub const fn cursor_at(slot: u16) -> u64 {
 
 /// A walk, and how far it has come.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedWalk", into = "EncodedWalk")]
 pub struct Walk {
+    /// Whose keys it meets.
+    pub database: Database,
     /// Where the next leg begins.
     pub cursor: u64,
     /// The first cursor that the walk does not cover.
@@ -49,20 +52,47 @@ pub struct Walk {
     /// What it reads.
     pub source: KeySource,
     /// Its client is shown only the names that match this. It is not sent to the shards.
-    #[serde(skip)]
     pub pattern: Option<Blob>,
     /// It skips the slots that are in none of these ranges, which are in order. They are not sent to the shards either.
-    #[serde(skip)]
     pub visible: Option<Arc<[RangeInclusive<u16>]>>,
     /// Those ranges are right only while no more shards than this are [closed](crate::Roster::closed).
-    #[serde(skip)]
     pub closed_shards: u16,
 }
 
+/// What shards are sent of a walk. Its end leaves room for the database.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Walk")]
+struct EncodedWalk {
+    cursor: u64,
+    end: u64,
+    names_wanted: Option<u32>,
+    source: KeySource,
+}
+
+impl From<Walk> for EncodedWalk {
+    fn from(Walk { database, cursor, end, names_wanted, source, .. }: Walk) -> Self {
+        Self { cursor, end: database.pack(end), names_wanted, source }
+    }
+}
+
+impl From<EncodedWalk> for Walk {
+    fn from(EncodedWalk { cursor, end, names_wanted, source }: EncodedWalk) -> Self {
+        let (database, end) = Database::unpack(end);
+        Self { database, cursor, end, source, ..Self::all(names_wanted) }
+    }
+}
+
 impl Walk {
-    /// A walk over all keys.
+    /// A walk over all keys of a database.
+    pub fn over(database: Database, names_wanted: Option<u32>) -> Self {
+        let (first, end) = database.slot().map_or((0, SLOTS), |slot| (slot, slot + 1));
+        Self { database, cursor: cursor_at(first), end: cursor_at(end), ..Self::all(names_wanted) }
+    }
+
+    /// A walk over all keys of database 0.
     pub const fn all(names_wanted: Option<u32>) -> Self {
         Self {
+            database: Database::ZERO,
             cursor: 0,
             end: cursor_at(SLOTS),
             names_wanted,

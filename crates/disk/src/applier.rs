@@ -175,8 +175,8 @@ impl Applier<'_> {
                 flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
                 self.prefetch_many(&writes);
                 self.writer.write(writes);
-                if part.takes_snapshot().is_some() {
-                    store.key_snapshots.take(delivery.id, &store.reader);
+                if let Some(walk) = part.takes_snapshot() {
+                    store.key_snapshots.take(delivery.id, walk.database, &store.reader);
                 }
             }
         }

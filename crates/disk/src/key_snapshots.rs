@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use skein_data::Database;
 use skein_env::sync::Mutex;
 use skein_protocol::TxnId;
 use skein_storage::{KeySnapshot, Reader};
@@ -20,9 +21,9 @@ impl KeySnapshots {
     }
 
     /// Takes the snapshot of a transaction that is being applied, if it is wanted.
-    pub fn take(&self, id: TxnId, reader: &Reader) {
+    pub fn take(&self, id: TxnId, database: Database, reader: &Reader) {
         if self.0.lock().contains_key(&id) {
-            let snapshot = Arc::new(reader.key_snapshot());
+            let snapshot = Arc::new(reader.key_snapshot(database));
             self.0.lock().entry(id).and_modify(|wanted| *wanted = Some(snapshot.clone()));
         }
     }

@@ -1,6 +1,6 @@
 //! The thread that reads the store in order: legs of walks, slots that move, and the expiry index.
 
-use skein_data::{Due, Export, Key};
+use skein_data::{Due, Export};
 use skein_env::mpsc;
 use skein_protocol::ScanChunk;
 
@@ -27,7 +27,7 @@ pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
                     None => reader.due(now_ms, most, || node.state().begin_read()),
                 });
                 // The event loop is about to look them up, and should not wait for the disk.
-                due.iter().for_each(|due| _ = store.warm(&Key::data(due.name.clone()), u64::MAX));
+                due.iter().for_each(|due| _ = store.warm(&due.key, u64::MAX));
                 Event::Due { due, has_deadlines: reader.has_deadlines() }
             }
             Scan::Walk(chunk @ ScanChunk { end, now_ms, snapshot: None, .. }) => {

@@ -62,3 +62,28 @@ fn an_answer_in_a_recovery_carries_the_lineage() {
     };
     assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()), Ok(state));
 }
+
+#[test]
+fn what_names_a_key_without_its_space_keeps_its_database() {
+    fn assert_kept<T: serde::Serialize + serde::de::DeserializeOwned + PartialEq + std::fmt::Debug>(
+        value: T,
+        part: &[u8],
+    ) {
+        let bytes = postcard::to_stdvec(&value).unwrap();
+        assert!(bytes.windows(part.len()).any(|it| it == part), "{bytes:x?}");
+        assert_eq!(postcard::from_bytes(&bytes), Ok(value));
+    }
+    let (database, seven) = (skein_data::Database::ALL[3], b"\x87\x80\x80\x80\x80\x80\x80\x80\x30");
+    assert_kept(skein_data::Due { deadline_ms: 7, key: database.key("k") }, seven);
+    assert_kept(skein_format::Wait { waiter: 7, key: database.key("k"), want: None }, seven);
+    assert_kept(skein_data::Walk { end: 7, ..skein_data::Walk::over(database, None) }, seven);
+    let mut change = skein_data::Change::default();
+    change.edits.extend([database, database, Default::default()].map(|database| skein_data::Edit {
+        member: 0,
+        position: 0,
+        database,
+        key: "k".into(),
+        op: skein_data::EditOp::Delete,
+    }));
+    assert_kept(change, b"\x06select\x01\x013");
+}

@@ -53,6 +53,9 @@ pub fn import(
     if summary.has_groups {
         runtime.block_on(cluster.check_groups()).context(UNTOUCHED)?;
     }
+    if let Some(database) = summary.databases.iter().find(|it| !it.is_zero()) {
+        runtime.block_on(cluster.check_database(database)).context(UNTOUCHED)?;
+    }
     let loader = Loader::new(cluster, spool, options, progress, summary);
     runtime.block_on(loader.compare_all()).context(UNTOUCHED)?;
     runtime.block_on(loader.write_all()).context("the import is unfinished; run it again to go on")

@@ -4,13 +4,14 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use skein_data::Database;
 use skein_rdb::Unsupported;
 
 /// How to import.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The source's database to take. `None` takes number 0, and fails if another has keys.
-    pub database: Option<u64>,
+    /// The one database of the source to take, and the one to put it in. With `None` each key keeps its database.
+    pub database: Option<(u64, Database)>,
     /// What may be left out.
     pub skip: Vec<Skip>,
     /// What to do about a key that the cluster has with another value or lifetime.
@@ -21,6 +22,13 @@ pub struct Options {
     pub timeout: Duration,
     /// Where the copy of the source is kept meanwhile.
     pub temp_dir: PathBuf,
+}
+
+impl Options {
+    /// Where the keys of a database of the source go, unless they are left out.
+    pub(crate) fn target_of(&self, source: u64) -> Option<Database> {
+        self.database.map_or(Database::new(source), |(taken, target)| (source == taken).then_some(target))
+    }
 }
 
 /// What to do about a key that the cluster has with another value or lifetime.

@@ -5,6 +5,7 @@ use std::fmt::{self, Write};
 
 use anyhow::{Result, bail};
 use clap::ValueEnum;
+use skein_data::Databases;
 use skein_rdb::Unsupported;
 
 use crate::options::{Options, Skip};
@@ -30,11 +31,11 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
-    pub fn add(&mut self, name: &[u8]) {
+    pub fn add(&mut self, name: impl FnOnce() -> String) {
         const MAX_EXAMPLES: usize = 10;
         self.count += 1;
         if self.examples.len() < MAX_EXAMPLES {
-            self.examples.push(quoted(name));
+            self.examples.push(name());
         }
     }
 }
@@ -67,6 +68,8 @@ pub struct Summary {
     pub(crate) unreadable: Tally,
     /// A stream that is to be written has consumer groups.
     pub(crate) has_groups: bool,
+    /// The databases that are to be written.
+    pub(crate) databases: Databases,
     pub(crate) skipped_groups: Tally,
     pub(crate) other_databases: BTreeMap<u64, Tally>,
     pub(crate) unsupported: BTreeMap<Unsupported, Tally>,
@@ -86,7 +89,8 @@ impl Summary {
             for (number, tally) in &self.other_databases {
                 write!(text, "\n  database {number}, with {tally}")?;
             }
-            text += "\nSkein has one database. Choose the one to import with --db, as in --db 0.";
+            text +=
+                "\nSkein has databases 0 to 15. Import one database at a time, as in --db 16 --into-db 1.";
         }
         if !skips.is_empty() {
             write!(

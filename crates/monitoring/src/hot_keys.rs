@@ -6,7 +6,7 @@ use std::collections::{HashMap, VecDeque};
 
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use skein_data::{Key, ShardId, SlotMap, Space, Transaction, slot_of, tag_of};
+use skein_data::{InSlot, Key, ShardId, SlotMap, Space, Transaction, tag_of};
 
 /// One use of a key in this many is sampled.
 const ONE_IN: u32 = 32;
@@ -75,8 +75,10 @@ impl Sampler {
     }
 }
 
-fn shortened(key: &Key) -> &[u8] {
-    &key.name[..key.name.len().min(MAX_NAME_BYTES)]
+/// The name of a key of a numbered database is shown behind a tag, since the database decides its slot as a tag would.
+fn shortened(key: &Key) -> Vec<u8> {
+    let tag = if key.database.is_zero() { String::new() } else { format!("{{database {}}} ", key.database) };
+    [tag.as_bytes(), &key.name[..key.name.len().min(MAX_NAME_BYTES)]].concat()
 }
 
 /// A key's name as it is shown to an operator.
@@ -90,8 +92,8 @@ impl Samples {
         let uses = transaction.steps.chunk_by(|a, b| a.position == b.position && a.key == b.key);
         for steps in uses.filter(|_| sampler.picks()) {
             let (key, writes) = (&steps[0].key, steps.iter().any(|step| step.op.writes()));
-            let (name, shard) = (shortened(key).into(), slots.shard_of(&key.name));
-            let slot = (key.space != Space::All).then(|| slot_of(&key.name));
+            let (name, shard) = (shortened(key).into(), slots.shard_of(key));
+            let slot = (key.space != Space::All).then(|| key.slot());
             let mut samples = self.0.lock();
             if samples.len() == MAX_SAMPLES {
                 samples.pop_front();

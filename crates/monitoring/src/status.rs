@@ -89,6 +89,9 @@ pub struct NodeStatus {
     pub memory_bytes: u64,
     /// The size of its store on disk.
     pub store_bytes: u64,
+    /// The databases besides database 0 of which its store may have keys. Some may be on their way to or from another shard.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub databases: Vec<u8>,
     /// The free space on that disk.
     pub disk_free_bytes: u64,
     /// The folders of its quarantined copies.

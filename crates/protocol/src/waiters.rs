@@ -120,7 +120,7 @@ impl Waiters {
         for (shard, waits) in std::mem::take(&mut self.unsent) {
             let mut bytes = 0;
             let fills_message = |wait: &Wait| {
-                bytes = bytes % MESSAGE_BYTES + size_of::<Wait>() + wait.key.len();
+                bytes = bytes % MESSAGE_BYTES + size_of::<Wait>() + wait.key.name.len();
                 bytes >= MESSAGE_BYTES
             };
             for some in waits.split_inclusive(fills_message) {
@@ -132,7 +132,7 @@ impl Waiters {
 
 #[cfg(test)]
 mod tests {
-    use skein_data::Want;
+    use skein_data::{Key, Want};
 
     use super::*;
     use crate::{NodeId, Now, Settings};
@@ -143,7 +143,7 @@ mod tests {
         let mut cx = Context::new(NodeId { shard: 0, replica: 0 }, settings, Now::default());
         let (mut waiters, mut directory, mut steps) = (Waiters::default(), Directory::default(), Vec::new());
         (0..2 * RENEWED_AT_ONCE as u64 + 1)
-            .for_each(|id| waiters.set(id, vec![("k".into(), Want::Element)], &cx));
+            .for_each(|id| waiters.set(id, vec![(Key::data("k"), Want::Element)], &cx));
         while cx.now_us < RENEWAL_US {
             waiters.advance(&mut directory, &mut cx);
             steps.push(std::mem::take(&mut cx.steps) as usize);

@@ -20,6 +20,11 @@ pub trait KeySink: ValueSink {
     /// A key begins. Its name may be over Skein's limit.
     fn begin_key(&mut self, database: u64, name: &[u8]) -> io::Result<()>;
 
+    /// The key that has begun turns out to be of another database. No RDB file does that.
+    fn correct_database(&mut self, _database: u64) -> io::Result<()> {
+        Err(io::Error::other("a key's database must come before its value"))
+    }
+
     /// The key is complete. Its deadline is a Unix time, and may have passed.
     fn end_key(&mut self, expires_at_ms: Option<i64>) -> io::Result<()>;
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skein_commands::KeyCount;
-use skein_data::ShardId;
+use skein_data::{Database, ShardId};
 use skein_protocol::{NodeId, Role};
 use skein_storage::Reader;
 use skein_trust::Stream;
@@ -23,6 +23,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::net::connector::{Connector, Purpose};
 use crate::net::length_prefix;
 use crate::stats::Stats;
+
+/// The count of database 0, and then those of the shard's other databases.
+type Counts = Vec<(Database, KeyCount)>;
 
 const BUDGET: Duration = Duration::from_millis(300);
 
@@ -43,9 +46,9 @@ pub(crate) struct KeyCounts {
     stats: Arc<Stats>,
     store: Reader,
     /// This replica's last count, and until when it is repeated.
-    own: tokio::sync::Mutex<Option<(KeyCount, Instant)>>,
+    own: tokio::sync::Mutex<Option<(Counts, Instant)>>,
     /// A shard that does not answer keeps its last count.
-    all: Mutex<BTreeMap<ShardId, KeyCount>>,
+    all: Mutex<BTreeMap<ShardId, Counts>>,
     /// When the last round of questions began, and when it ended.
     round: Mutex<Option<(Instant, watch::Receiver<Option<Instant>>)>>,
 }
@@ -56,8 +59,8 @@ impl KeyCounts {
         Arc::new(Self { connector, stats, store, own, all, round })
     }
 
-    pub fn of(&self, shard: ShardId) -> Option<KeyCount> {
-        self.all.lock().get(&shard).copied()
+    pub fn of(&self, shard: ShardId) -> Counts {
+        self.all.lock().get(&shard).cloned().unwrap_or_default()
     }
 
     /// Waits for a recent round, but no longer than until that is `patience` old.
@@ -91,30 +94,41 @@ impl KeyCounts {
         }
     }
 
-    async fn ask(self: &Arc<Self>, node: NodeId) -> io::Result<KeyCount> {
+    async fn ask(self: &Arc<Self>, node: NodeId) -> io::Result<Counts> {
         if node == self.connector.membership.me {
             // A task of its own, so that the count is kept even if it comes too late.
             return tokio::spawn(self.clone().own()).await?;
         }
         let mut stream = self.connector.open(node, Purpose::KeyCount).await?;
-        Ok(KeyCount {
-            keys: stream.read_u64().await?,
-            expiring: stream.read_u64().await?,
-            left_s: stream.read_u64().await?,
-        })
+        let (mut counts, mut database) = (Vec::new(), Database::ZERO);
+        loop {
+            let (keys, expiring, left_s) =
+                (stream.read_u64().await?, stream.read_u64().await?, stream.read_u64().await?);
+            counts.push((database, KeyCount { keys, expiring, left_s }));
+            database = match stream.read_u8().await {
+                Ok(number) => Database::new(number).ok_or(io::ErrorKind::InvalidData)?,
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(counts),
+                Err(error) => return Err(error),
+            };
+        }
     }
 
     /// The side of the replica that is asked.
     pub async fn answer(self: Arc<Self>, mut stream: Stream) -> io::Result<()> {
-        let KeyCount { keys, expiring, left_s } =
-            timeout(TIMEOUT, self.ask(self.connector.membership.me)).await??;
-        length_prefix::send(&mut stream, [keys, expiring, left_s].map(u64::to_be_bytes).as_flattened()).await
+        let mut bytes = Vec::new();
+        for (database, KeyCount { keys, expiring, left_s }) in
+            timeout(TIMEOUT, self.ask(self.connector.membership.me)).await??
+        {
+            bytes.extend((!database.is_zero()).then_some(database.number()));
+            bytes.extend([keys, expiring, left_s].map(u64::to_be_bytes).as_flattened());
+        }
+        length_prefix::send(&mut stream, &bytes).await
     }
 
-    async fn own(self: Arc<Self>) -> io::Result<KeyCount> {
+    async fn own(self: Arc<Self>) -> io::Result<Counts> {
         let mut own = timeout(TIMEOUT, self.own.lock()).await?;
-        if let Some((count, _)) = own.filter(|(_, until)| Instant::now() < *until) {
-            return Ok(count);
+        if let Some((count, _)) = own.as_ref().filter(|(_, until)| Instant::now() < *until) {
+            return Ok(count.clone());
         }
         let (slots, now_ms) = {
             let stats = self.stats.loop_stats.lock();
@@ -126,22 +140,37 @@ impl KeyCounts {
             (self.store.clone(), Instant::now(), tokio::sync::oneshot::channel());
         std::thread::Builder::new()
             .name("key-count".into())
-            .spawn(move || _ = result.send(count(&store, slots, now_ms)))?;
+            .spawn(move || _ = result.send(count_all(&store, &slots, now_ms)))?;
         let count = counted.await.map_err(io::Error::other)?.map_err(io::Error::other)?;
-        *own = Some((count, Instant::now() + REUSE_FACTOR * began.elapsed().min(TIMEOUT)));
+        *own = Some((count.clone(), Instant::now() + REUSE_FACTOR * began.elapsed().min(TIMEOUT)));
         Ok(count)
     }
 }
 
+fn count_all(
+    store: &Reader,
+    slots: &[RangeInclusive<u16>],
+    now_ms: u64,
+) -> Result<Counts, skein_storage::Error> {
+    let mut counts = vec![(Database::ZERO, count(store, Database::ZERO, slots, now_ms)?)];
+    for (database, slot) in store.used_databases().iter().filter_map(|it| Some((it, it.slot()?))) {
+        if slots.iter().any(|run| run.contains(&slot)) {
+            counts.push((database, count(store, database, &[slot..=slot], now_ms)?));
+        }
+    }
+    Ok(counts)
+}
+
 fn count(
     store: &Reader,
-    slots: Vec<RangeInclusive<u16>>,
+    database: Database,
+    slots: &[RangeInclusive<u16>],
     now_ms: u64,
 ) -> Result<KeyCount, skein_storage::Error> {
     let chunks = slots.iter().flat_map(|run| {
         run.clone().step_by(CHUNK_SLOTS.into()).map(|first| first..(first + CHUNK_SLOTS).min(run.end() + 1))
     });
-    let (snapshot, mut sum, mut covered, mut began) = (store.key_snapshot(), [0u128; 3], 0, None);
+    let (snapshot, mut sum, mut covered, mut began) = (store.key_snapshot(database), [0u128; 3], 0, None);
     for chunk in chunks {
         covered += chunk.len();
         snapshot.each_deadline(chunk, |deadline_ms| match deadline_ms {

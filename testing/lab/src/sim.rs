@@ -44,6 +44,9 @@ pub struct Args {
     /// Play runs that also add a shard and remove one. The seeds then count those
     #[arg(long, conflicts_with_all = ["load", "sessions", "moves"])]
     resize: bool,
+    /// Have clients also use two numbered databases, with the same names as in database 0
+    #[arg(long, conflicts_with_all = ["load", "queues"])]
+    databases: bool,
     /// Print all that happens under --seed
     #[arg(long, conflicts_with = "seeds")]
     trace: bool,
@@ -82,13 +85,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 impl Args {
     fn true_seed(&self, seed: u64) -> u64 {
-        if self.moves {
+        let seed = if self.moves {
             skein_sim::seed_with_moves(seed)
         } else if self.resize {
             skein_sim::seed_with_resizing(seed)
         } else {
             seed
-        }
+        };
+        if self.databases { skein_sim::seed_with_databases(seed) } else { seed }
     }
 }
 
@@ -108,7 +112,7 @@ fn play_one(seed: u64, args: &Args) -> anyhow::Result<()> {
     let run = match (args.lifetimes, args.storage) {
         _ if !trace => Ok(play(seed, args)),
         _ if args.queues => skein_sim::trace_queues(seed, &mut out),
-        _ if args.sessions => skein_sim::trace_sessions(seed, &mut out),
+        _ if args.sessions => skein_sim::trace_sessions(args.true_seed(seed), &mut out),
         (true, storage) => skein_sim::trace_lifetimes(args.true_seed(seed), storage, &mut out),
         (false, true) => skein_sim::trace_storage(args.true_seed(seed), &mut out),
         (false, false) => skein_sim::trace(args.true_seed(seed), &mut out),

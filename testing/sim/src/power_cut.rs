@@ -105,7 +105,7 @@ fn overlap_holes(
     // With the mark in a key's name, the expiry index is damaged too.
     let named = Key::data([&marked[..], &key("t").name].concat());
     let mut damaged = vec![set("m0", &marked), any_write(&mut rng), any_write(&mut rng)];
-    if rng.percent(50) && world.settings.slots.shard_of(&named.name) == shard {
+    if rng.percent(50) && world.settings.slots.shard_of(&named) == shard {
         damaged.extend([(named.clone(), Op::Append("+".into())), limit(named)]);
     }
     let mut between = vec![any_write(&mut rng), any_write(&mut rng)];

@@ -1,12 +1,13 @@
 //! One piece's rows, with the changes that it lacks.
 
+use std::collections::BTreeMap;
 use std::iter::Peekable;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use skein_data::{Cost, Key, Record, Row, Rows, Space, Timestamp, Version, Write};
+use skein_data::{Cost, Databases, Key, Record, Row, Rows, Section, Space, Timestamp, Version, Write};
 
 use super::Replay;
 use super::sorter::shift_deadline;
@@ -36,24 +37,19 @@ pub(crate) struct PieceRows {
 /// What all of a slot's changes add up to.
 #[derive(Default)]
 struct Changes {
-    is_flushed: bool,
-    keys: BigMap<Row>,
-    tokens: BigMap<Row>,
-    pages: BigMap<Row>,
+    flushed: Databases,
+    rows: BTreeMap<Section, BigMap<Row>>,
 }
 
 impl Changes {
     fn of(&mut self, key: &Key) -> &mut BigMap<Row> {
-        match key.space {
-            Space::Data => &mut self.keys,
-            space if space.is_flushed() => &mut self.pages,
-            _ => &mut self.tokens,
-        }
+        self.rows.entry(key.section()).or_default()
     }
 
     fn add(&mut self, key: Key, row: Row) -> Result<()> {
         if key.space == Space::All {
-            *self = Self { is_flushed: true, tokens: std::mem::take(&mut self.tokens), ..Self::default() };
+            self.flushed.insert(key.database);
+            self.rows.retain(|section, _| section.database != key.database || !section.space.is_flushed());
             return Ok(());
         }
         let sum = match (self.of(&key).remove(&key)?, row) {
@@ -66,7 +62,7 @@ impl Changes {
 
     /// What becomes of a row of the base. That uses its change up.
     fn apply(&mut self, key: &Key, record: Option<Record>) -> Result<Option<Record>> {
-        if key.space == Space::Deletion || (self.is_flushed && key.space.is_flushed()) {
+        if key.space == Space::Deletion || self.flushed.empties(key.section()) {
             return Ok(None);
         }
         Ok(match self.of(key).remove(key)? {
@@ -75,14 +71,10 @@ impl Changes {
         })
     }
 
-    /// The change of a row that the base cannot have any more, given the space of its `next` row in the slot.
-    fn pop_before(&mut self, next: Option<Space>) -> Result<Option<(Key, Row)>> {
-        let passed = match next {
-            Some(Space::Data) => 0,
-            Some(_) => 1,
-            None => 3,
-        };
-        let mut maps = [&mut self.keys, &mut self.tokens, &mut self.pages].into_iter().take(passed);
+    /// The change of a row that the base cannot have any more, given the section of its `next` row in the slot.
+    fn pop_before(&mut self, next: Option<Section>) -> Result<Option<(Key, Row)>> {
+        let passed = self.rows.iter_mut().take_while(|(section, _)| next.is_none_or(|next| **section < next));
+        let mut maps = passed.map(|(_, map)| map);
         maps.find_map(|map| map.pop().transpose()).transpose()
     }
 }
@@ -125,8 +117,11 @@ impl PieceRows {
                 self.base = rows.into_iter().peekable();
             }
             let slot = self.next_slot.wrapping_sub(1);
-            let next =
-                self.base.peek().filter(|(key, _)| key.moves_with() == Some(slot)).map(|(key, _)| key.space);
+            let next = self
+                .base
+                .peek()
+                .filter(|(key, _)| key.moves_with() == Some(slot))
+                .map(|(key, _)| key.section());
             if let Some((key, row)) = self.changes.pop_before(next)? {
                 batch.push(slot, key, row.after(None, VERSION.latest));
                 continue;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use skein_data::{Change, Key, Record, Row, ShardId, Space};
+use skein_data::{Change, Key, Record, Row, SLOTS, ShardId, Space};
 use skein_format::{Index, PieceSource};
 
 use super::cut::{TIME_ERROR_MS, proposed_ms};
@@ -103,10 +103,11 @@ impl Sorter {
     }
 
     fn add_change(&mut self, shard: ShardId, change: &Change) -> Result<()> {
-        if change.flushes {
-            for (number, slot) in (0..).zip(&self.slots) {
+        for database in change.flushed().iter() {
+            for number in database.slot().map_or(0..=SLOTS - 1, |slot| slot..=slot) {
+                let slot = &self.slots[usize::from(number)];
                 if slot.owner == shard && slot.lacks(shard, change) {
-                    self.spill.push(number, &Key::all(), &Row::Write(None))?;
+                    self.spill.push(number, &database.all_keys(), &Row::Write(None))?;
                 }
             }
         }
@@ -150,7 +151,7 @@ pub(super) fn shift_deadline(key: &Key, record: &mut Record, by_ms: i64) {
 
 #[cfg(test)]
 mod tests {
-    use skein_data::{SLOTS, Timestamp};
+    use skein_data::Timestamp;
 
     use super::*;
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use skein_data::{Change, ShardId, Timestamp};
+use skein_data::{Change, EditOp, ShardId, Timestamp};
 
 use crate::{Frame, Want};
 
@@ -85,9 +85,11 @@ impl Bystanders {
         let Some(it) = self.0.get_mut(&id) else { return };
         match sign {
             Sign::Frame(Frame { stretch, changes }) => {
+                // A flush comes to the shards without slots too.
                 let counts = |change: &Change| {
+                    let has_written = change.edits.iter().any(|edit| edit.op != EditOp::Flush);
                     change.timestamp.counter > it.since
-                        && (!change.edits.is_empty() || change.flip.is_some_and(|flip| flip.to == id))
+                        && (has_written || change.flip.is_some_and(|flip| flip.to == id))
                 };
                 let found = changes
                     .into_iter()

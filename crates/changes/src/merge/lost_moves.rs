@@ -1,6 +1,6 @@
 //! Tests of a shard that has slots by a flip which their former owner has lost.
 
-use skein_data::EditOp;
+use skein_data::{Database, EditOp};
 
 use super::*;
 
@@ -9,7 +9,8 @@ const TIMESTAMP: Timestamp = Timestamp { counter: 5, shard: 1 };
 fn write(shards: &[ShardId]) -> Change {
     let mut change = Change::default();
     (change.timestamp, change.index) = (TIMESTAMP, 1);
-    change.edits.push(Edit { member: 0, position: 0, key: "wallet".into(), op: EditOp::Add(1) });
+    let (database, key) = (Database::ZERO, "wallet".into());
+    change.edits.push(Edit { member: 0, position: 0, database, key, op: EditOp::Add(1) });
     change.name_shards(shards);
     change
 }
@@ -48,6 +49,14 @@ fn nothing_passes_the_first_write_of_a_shard_whose_slots_came_by_a_lost_move() {
         results.iter().for_each(|result| assert_eq!(pops(&mut merge), *result));
         assert!(merge.cursor().timestamp().counter < counter);
     }
+}
+
+#[test]
+fn a_flush_on_a_bystander_is_no_sign_of_a_lost_move() {
+    let (mut merge, mut flush) = (beside_a_bystander(&[0, 1, 2]), write(&[0, 1, 2]));
+    flush.edits[0].op = EditOp::Flush;
+    merge.hear(2, Sign::Frame(frame_of(Some(flush), 9)));
+    assert_eq!((pops(&mut merge), pops(&mut merge)), (Ok(true), Ok(false)));
 }
 
 #[test]

@@ -20,7 +20,7 @@ mod tests;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use skein_data::{Change, Edit, ShardId, Timestamp};
+use skein_data::{Change, Databases, Edit, EditOp, ShardId, Timestamp};
 use skein_format::{Edge, Index, Position, Stretch};
 use smallvec::SmallVec;
 
@@ -59,6 +59,9 @@ impl Commit {
         let mut edits = parts.next().unwrap_or_default();
         edits.extend(parts.flatten());
         edits.sort_by_key(|edit| (edit.member, edit.position));
+        // Every shard has each flush of database 0.
+        let mut flushed = Databases::default();
+        edits.retain(|edit| edit.op != EditOp::Flush || flushed.insert(edit.database));
         edits
     }
 }

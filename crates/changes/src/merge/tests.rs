@@ -12,7 +12,13 @@ const TIMESTAMP: Timestamp = Timestamp { counter: 5, shard: 1 };
 fn write(shards: &[ShardId]) -> Change {
     let mut change = Change::default();
     (change.timestamp, change.index) = (TIMESTAMP, 1);
-    change.edits.push(Edit { member: 0, position: 0, key: "wallet".into(), op: EditOp::Add(1) });
+    change.edits.push(Edit {
+        member: 0,
+        position: 0,
+        database: Default::default(),
+        key: "wallet".into(),
+        op: EditOp::Add(1),
+    });
     change.name_shards(shards);
     change
 }

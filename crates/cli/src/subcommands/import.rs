@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use humantime::parse_duration;
 use indicatif::{HumanBytes, HumanCount, ProgressBar, ProgressStyle};
+use skein_data::Database;
 use skein_import::{Existing, Options, Progress, ServerOptions, Skip, Source, Stage};
 
 use crate::options::TargetArgs;
@@ -21,9 +22,12 @@ pub struct Args {
     /// redis[s]://[[USER]:PASSWORD@]HOST[:PORT][/DB]
     #[arg(value_name = "FILE|URL")]
     source: OsString,
-    /// Import this database of the source, and leave out its others [default: 0, and no other may have keys]
+    /// Import only this database of the source, into database 0 or that of --into-db [default: all, each into its own]
     #[arg(long, value_name = "N")]
     db: Option<u64>,
+    /// The database for the one that --db or the URL names
+    #[arg(long, value_name = "N", value_parser = parse_database)]
+    into_db: Option<Database>,
     /// Leave out these kinds of data, which Skein cannot hold. Without this they are named, and nothing is written
     #[arg(long, value_name = "KINDS", value_delimiter = ',')]
     skip: Vec<Skip>,
@@ -56,12 +60,18 @@ pub struct Args {
     allow_changes: bool,
 }
 
+fn parse_database(text: &str) -> Result<Database, &'static str> {
+    text.parse::<u8>().ok().and_then(Database::new).ok_or("the databases are 0 to 15")
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let Args { source_password: password, source_ca: ca, skip, rate, timeout, .. } = args;
     let reading = ServerOptions { password, ca, scans: args.scan, allows_changes: args.allow_changes };
     let source = Source::parse(&args.source, reading)?;
     let database = args.db.or(source.database());
     ensure!(source.database().or(database) == database, "--db and the URL name different databases");
+    ensure!(database.is_some() || args.into_db.is_none(), "--into-db needs --db");
+    let database = database.map(|taken| (taken, args.into_db.unwrap_or_default()));
     ensure!(!timeout.is_zero(), "--timeout must be more than 0");
     let existing = match (args.replace, args.keep_existing) {
         (true, _) => Existing::Replace,

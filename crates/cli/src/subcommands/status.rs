@@ -48,8 +48,9 @@ pub fn run(args: QueryArgs) -> anyhow::Result<()> {
         .flat_map(|shard| shard.nodes.iter().chain(&shard.learners).map(|node| row(shard, node)));
     let uneven = String::from_iter(status.imbalance.advice.iter().map(|advice| format!("{advice}\n")));
     print(&format!(
-        "{}\n{}{uneven}{}{}",
+        "{}\n{}{}{uneven}{}{}",
         table(HEADINGS, rows),
+        databases(&status),
         versions(&status),
         warnings(&status),
         summary(&status)
@@ -130,6 +131,15 @@ fn warnings(status: &ClusterStatus) -> String {
     }
     lines.sort_by_key(|&(is_symptom, _)| is_symptom);
     lines.into_iter().map(|(_, line)| line).collect()
+}
+
+fn databases(status: &ClusterStatus) -> String {
+    let all = BTreeSet::from_iter(
+        status.shards.iter().flat_map(|shard| shard.databases.iter().map(|number| (number, shard.id))),
+    );
+    String::from_iter(
+        all.into_iter().map(|(number, shard)| format!("Database {number} is on shard {shard}.\n")),
+    )
 }
 
 /// `skein upgrade` shows each node's, and a warning says if they differ.

@@ -21,7 +21,7 @@ const HEARTBEAT: Duration = Duration::from_millis(350);
 pub struct Event {
     /// A feed from here begins with the next event.
     pub cursor: Cursor,
-    /// It has removed all keys, before its edits.
+    /// It has removed the keys of all databases, before its edits.
     pub flushes: bool,
     /// What it has done to keys, in order.
     pub edits: Vec<Edit>,
@@ -69,7 +69,9 @@ impl Feed {
     fn split(&self, commit: Commit, events: &mut Vec<Event>) {
         let (cursor, flushes) = (commit.cursor.clone(), commit.flushes());
         let mut edits = commit.into_edits();
-        edits.retain(|edit| self.pattern.as_ref().is_none_or(|pattern| pattern.matches(&edit.key)));
+        edits.retain(|edit| {
+            self.pattern.as_ref().is_none_or(|pattern| edit.op == EditOp::Flush || pattern.matches(&edit.key))
+        });
         let last = edits.last().map_or(0, |edit| edit.member);
         let earlier = Vec::from_iter(edits.drain(..edits.partition_point(|edit| edit.member < last)));
         for edits in earlier.chunk_by(|one, next| one.member == next.member) {
@@ -96,14 +98,21 @@ impl Serialize for Text<'_> {
     }
 }
 
-/// An item of an event's `changes`. `None` is a flush.
+/// An item of an event's `changes`. `None` is a `FLUSHALL`.
 struct Item<'a>(Option<&'a Edit>);
 
 impl Serialize for Item<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Some(Edit { key, op, .. }) = self.0 else { return serializer.collect_map([("op", "flushall")]) };
+        let Some(Edit { database, key, op, .. }) = self.0 else {
+            return serializer.collect_map([("op", "flushall")]);
+        };
         let mut map = serializer.serialize_map(None)?;
-        map.serialize_entry("key", &Text(key))?;
+        if !database.is_zero() {
+            map.serialize_entry("db", &database.number())?;
+        }
+        if *op != EditOp::Flush {
+            map.serialize_entry("key", &Text(key))?;
+        }
         match op {
             EditOp::Set { value, expires_at_ms } => {
                 map.serialize_entry("op", "set")?;
@@ -114,6 +123,7 @@ impl Serialize for Item<'_> {
                 map.serialize_entry("op", "add")?;
                 map.serialize_entry("by", by)?;
             }
+            EditOp::Flush => map.serialize_entry("op", "flushdb")?,
             EditOp::Delete => map.serialize_entry("op", "del")?,
             EditOp::Command { name, args } => {
                 map.serialize_entry("op", &Text(name))?;

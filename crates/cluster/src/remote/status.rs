@@ -6,8 +6,9 @@ use std::time::{Duration, SystemTime};
 
 use serde::{Serialize, Serializer};
 use skein_config::{Address, ClusterId, Config, NodeConfig, Zone};
-use skein_data::{Move, Roster, ShardId, SlotMap};
+use skein_data::{Database, Move, Roster, ShardId, SlotMap};
 use skein_format::{NodeId, Role};
+
 use skein_monitoring::{Imbalance, NodeStatus, ShardList};
 
 use super::{RemoteCluster, Shards};
@@ -49,6 +50,8 @@ pub struct ShardStatus {
     pub id: ShardId,
     /// The first and last slot of each range that it owns.
     pub slots: Vec<[u16; 2]>,
+    /// The databases besides database 0 that it has, and that its nodes know to be in use.
+    pub databases: Vec<u8>,
     /// It has given its slots away, and is being removed.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_leaving: bool,
@@ -224,8 +227,14 @@ impl ClusterStatus {
         let shards = (0..).zip(&config.shards).map(|(id, shard)| {
             let nodes = Some(shard).filter(|shard| !shard.removed)?.nodes.iter().zip(&mut answers);
             let nodes = nodes.map(|(node, answer)| NodeReport::new(config.cluster, node, answer)).collect();
-            let mut shard =
-                ShardStatus { id, slots: Vec::new(), is_leaving: false, nodes, learners: Vec::new() };
+            let mut shard = ShardStatus {
+                id,
+                slots: Vec::new(),
+                databases: Vec::new(),
+                is_leaving: false,
+                nodes,
+                learners: Vec::new(),
+            };
             shard.demote_deposed_leaders();
             shard.demote_foreign_followers();
             Some(shard)
@@ -242,6 +251,13 @@ impl ClusterStatus {
         );
         for (slots, owner) in map.runs().filter(|&(_, owner)| !config.shards[usize::from(owner)].removed) {
             shards[usize::from(owner)].slots.push([*slots.start(), *slots.end()]);
+        }
+        for (number, slot) in Database::numbered().filter_map(|it| Some((it.number(), it.slot()?))) {
+            let Some(shard) = shards.iter_mut().find(|shard| shard.id == map.owner(slot)) else { continue };
+            let mut heard = shard.nodes.iter().flat_map(|node| &node.status);
+            if heard.any(|status| status.databases.contains(&number)) {
+                shard.databases.push(number);
+            }
         }
         let imbalance = Imbalance::among(shards.iter().filter_map(|shard| shard.leader()?.status.as_ref()));
         let mut status =

@@ -147,7 +147,7 @@ pub fn unsubscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -
 /// It replies `receivers`. For a client's own command that is 0 here, and the channel's leader counts them.
 pub fn publish(plan: &mut Plan, kind: Kind, args: Args, receivers: u32) -> Result<Shape, Error> {
     let publish = Publish { message: value(args[1]), is_sharded: kind == Kind::Sharded, receivers };
-    plan.push(args[0], Op::Publish(Box::new(publish))).map(|()| Shape::First)
+    plan.push_key(Key::data(name(args[0])?), Op::Publish(Box::new(publish))).map(|()| Shape::First)
 }
 
 pub fn write_message(publication: &Publication, pattern: Option<&Blob>, out: &mut Writer) {

@@ -94,12 +94,13 @@ pub(super) fn lines(mut rows: Vec<ClientRow>) -> String {
         let ([sub, psub, ssub], [library, version]) = (session.subscriptions, &session.library);
         _ = writeln!(
             text,
-            "id={} addr={address} laddr={local} fd=-1 name={} age={age_s} idle={idle_s} flags={} db=0 sub={sub} psub={psub} ssub={ssub} \
+            "id={} addr={address} laddr={local} fd=-1 name={} age={age_s} idle={idle_s} flags={} db={} sub={sub} psub={psub} ssub={ssub} \
              multi={} qbuf={} qbuf-free=0 argv-mem=0 obl=0 oll=0 omem={} tot-mem={memory_bytes} \
              cmd={} user={} resp={} lib-name={library} lib-ver={version}",
             session.id,
             session.name,
             if flags.is_empty() { "N" } else { &flags },
+            session.database,
             session.queued.map_or(-1, |queued| queued as i64),
             session.input_bytes,
             session.output_bytes,

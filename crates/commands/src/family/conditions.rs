@@ -1,6 +1,6 @@
 //! The three ways to make a transaction depend on the state before it.
 
-use skein_data::{Condition, Op};
+use skein_data::{Condition, Database, Op};
 
 use super::keys::each;
 use super::strings::set_condition;
@@ -44,8 +44,8 @@ pub fn exec(plan: &mut Plan, mut args: Args) -> Result<(), Error> {
 }
 
 /// `WATCH` is a read of versions. No shard remembers it: the session turns them into guards at `EXEC`.
-pub fn watch(keys: Args) -> Result<(Box<Plan>, ReplyFormat), Error> {
-    let mut plan = Box::<Plan>::default();
+pub fn watch(database: Database, keys: Args) -> Result<(Box<Plan>, ReplyFormat), Error> {
+    let mut plan = Plan::boxed(database);
     each(&mut plan, keys, Op::Version)?;
     let keys = plan.steps().iter().map(|step| step.key.clone()).collect();
     Ok((plan, ReplyFormat::Command(Shape::Watch(keys))))

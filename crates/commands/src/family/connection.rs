@@ -6,7 +6,7 @@ use super::{Client, Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
 use crate::limits::MAX_CLIENT_NAME_BYTES;
 use crate::login::{DEFAULT_USER, Login};
-use crate::plan::{integer, is};
+use crate::plan::is;
 use crate::resp::{Protocol, Writer};
 use crate::{Args, NodeInfo};
 
@@ -143,46 +143,6 @@ pub fn witness(context: &mut Context, _: Args) -> Result<(), Error> {
 
 pub fn echo(context: &mut Context, args: Args) -> Result<(), Error> {
     context.out.bulk(args[0]);
-    Ok(())
-}
-
-/// The database for which a connection's or a script's commands are meant. A pipeline is sent before the error of its
-/// `SELECT` is read, so what follows that must not reach database 0.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Database {
-    Zero,
-    Missing,
-}
-
-impl Database {
-    /// Takes note of a `SELECT`, whatever it has failed for.
-    pub fn select(&mut self, args: Args, is_accepted: bool) {
-        if !matches!(args, [index] if parse_integer(index) == Some(0)) {
-            *self = Self::Missing;
-        } else if is_accepted {
-            *self = Self::Zero;
-        }
-    }
-
-    pub fn check(self) -> Result<(), Error> {
-        match self {
-            Self::Zero => Ok(()),
-            Self::Missing => Err(Error::Invalid(
-                "only database 0 exists; nothing runs after a failed SELECT, until SELECT 0",
-            )),
-        }
-    }
-}
-
-pub fn select(context: &mut Context, args: Args) -> Result<(), Error> {
-    write_selected(args[0], &mut context.out)
-}
-
-pub fn write_selected(database: &[u8], out: &mut Writer) -> Result<(), Error> {
-    if integer(database)? != 0 {
-        return Err(Error::Invalid("DB index is out of range"));
-    }
-    out.ok();
     Ok(())
 }
 

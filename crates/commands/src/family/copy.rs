@@ -1,36 +1,65 @@
-//! `COPY`, `RENAME` and `RENAMENX`. A collection's pages are named after its key, so even a rename copies the whole value.
+//! `COPY`, `MOVE`, `RENAME` and `RENAMENX`. A collection's pages are named after its key, so even a rename copies the whole value.
 
 use skein_data::{
-    Contents, Deadline, ExpireIf, ExpiryOp, GroupContents, GroupsQuery, Op, Output, StepError,
-    StreamContents, StreamOp, ValueType,
+    Contents, Database, Deadline, ExpireIf, ExpiryOp, GroupContents, GroupsQuery, Level, Op, Output,
+    StepError, StreamContents, StreamOp, ValueType,
 };
 use skein_rdb::payload::Value;
 
 use super::collections::Parsed;
-use crate::Args;
 use crate::error::Error;
-use crate::plan::{integer, is};
+use crate::plan::is;
 use crate::procedure::{Access, Procedure};
 use crate::reply::Shape;
+use crate::{Args, selection};
 
-/// `COPY source destination [DB 0] [REPLACE]`
+const SAME_OBJECTS: Error = Error::Invalid("source and destination objects are the same");
+
+/// `COPY source destination [DB number] [REPLACE]`
 pub fn copy(args: Args<'_>) -> Parsed<'_> {
-    let (source, destination, mut options, mut replaces) = (args[0], args[1], &args[2..], false);
+    let (source, name, mut options, mut database, mut replaces) = (args[0], args[1], &args[2..], None, false);
     while let [option, rest @ ..] = options {
         match rest {
             _ if is(option, "REPLACE") => (replaces, options) = (true, rest),
-            [number, rest @ ..] if is(option, "DB") && integer(number)? == 0 => options = rest,
-            [_, ..] if is(option, "DB") => return Err(Error::Invalid("DB index is out of range")),
+            [number, rest @ ..] if is(option, "DB") => {
+                (database, options) = (Some(selection::parse(number, Level::NEWEST)?), rest)
+            }
             _ => return Err(Error::Syntax),
         }
     }
-    if source == destination {
-        return Err(Error::Invalid("source and destination objects are the same"));
+    if source == name && database.is_none() {
+        return Err(SAME_OBJECTS);
     }
     Ok(Procedure::new(Shape::First, move |data| {
-        let Some(value_type) = data.value_type(source)? else { return Ok(Output::flag(false)) };
-        copy_value(data, value_type, source, destination, replaces).map(Output::flag)
+        copy_to_other(data, source, (database.unwrap_or(data.database), name), replaces).map(Output::flag)
     }))
+}
+
+/// `MOVE key number`
+pub fn move_to(args: Args<'_>) -> Parsed<'_> {
+    let (key, database) = (args[0], selection::parse(args[1], Level::NEWEST)?);
+    Ok(Procedure::new(Shape::First, move |data| {
+        let is_moved = copy_to_other(data, key, (database, key), false)?;
+        if is_moved {
+            data.write(key, Op::Delete)?;
+        }
+        Ok(Output::flag(is_moved))
+    }))
+}
+
+/// As [`copy_value`], for a source that may be missing.
+fn copy_to_other(
+    data: &mut Access,
+    source: &[u8],
+    destination: (Database, &[u8]),
+    replaces: bool,
+) -> Result<bool, Error> {
+    selection::check_level(destination.0, data.level)?;
+    if destination == (data.database, source) {
+        return Err(SAME_OBJECTS);
+    }
+    let Some(value_type) = data.value_type(source)? else { return Ok(false) };
+    copy_value(data, value_type, source, destination, replaces)
 }
 
 pub fn rename(args: Args<'_>) -> Parsed<'_> {
@@ -44,7 +73,8 @@ pub fn renamenx(args: Args<'_>) -> Parsed<'_> {
 fn move_key<'a>(source: &'a [u8], destination: &'a [u8], replaces: bool, shape: Shape) -> Procedure<'a> {
     Procedure::new(shape, move |data| {
         let value_type = data.value_type(source)?.ok_or(StepError::NoSuchKey)?;
-        let is_moved = source != destination && copy_value(data, value_type, source, destination, replaces)?;
+        let is_moved = source != destination
+            && copy_value(data, value_type, source, (data.database, destination), replaces)?;
         if is_moved {
             data.write(source, Op::Delete)?;
         }
@@ -57,15 +87,16 @@ fn copy_value(
     data: &mut Access,
     value_type: ValueType,
     source: &[u8],
-    destination: &[u8],
+    (database, destination): (Database, &[u8]),
     replaces: bool,
 ) -> Result<bool, Error> {
-    if !replaces && data.read(destination, Op::Exists)? == Output::flag(true) {
+    if !replaces && data.to(database).read(destination, Op::Exists)? == Output::flag(true) {
         return Ok(false);
     }
     // Each shard has its own time, so what carries over is the time that was left when the source was read.
     let left = data.read(source, ExpiryOp::Left)?;
     let value = read_value(data, value_type, source)?;
+    let data = &mut data.to(database);
     write_value(data, destination, value)?;
     if let Output::Integer(left_ms @ 0..) = left {
         data.write(destination, ExpiryOp::Limit(Deadline::In(left_ms as u64), ExpireIf::default()))?;

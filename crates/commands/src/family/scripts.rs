@@ -1,7 +1,7 @@
 //! `EVAL` and `SCRIPT`. A script is planned as one step, which [`script`](crate::script) later runs.
 
 use skein_data::script::Eval;
-use skein_data::{Blob, Key, Op, Rights};
+use skein_data::{Blob, Op, Rights};
 use skein_lua::{Budget, Failure};
 
 use super::{Context, Subcommands};
@@ -69,7 +69,7 @@ impl Call {
 }
 
 pub fn plan(plan: &mut Plan, eval: Eval) -> Result<Shape, Error> {
-    plan.push_key(Key::data(Blob::default()), Op::Eval(Box::new(eval))).map(|()| Shape::Script)
+    plan.push_key(plan.database.key(Blob::default()), Op::Eval(Box::new(eval))).map(|()| Shape::Script)
 }
 
 pub fn script(Context { client, node, out, work_bytes }: &mut Context, args: Args) -> Result<(), Error> {

@@ -4,7 +4,7 @@
 use std::cell::LazyCell;
 
 use skein_data::limits::MAX_VALUE_BYTES;
-use skein_data::{Glob, Rights, ShardId, parse_integer};
+use skein_data::{Database, Glob, Level, Rights, ShardId, parse_integer};
 
 use super::{Client, Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
@@ -29,6 +29,11 @@ type Fields = Vec<(&'static str, String)>;
 
 const SECTIONS: [&str; 9] =
     ["Server", "Clients", "Memory", "Persistence", "Stats", "Replication", "Cluster", "Skein", "Keyspace"];
+
+const DATABASES: [&str; Database::COUNT] = [
+    "db0", "db1", "db2", "db3", "db4", "db5", "db6", "db7", "db8", "db9", "db10", "db11", "db12", "db13",
+    "db14", "db15",
+];
 
 /// How long `INFO` waits for the keys to be counted. Without arguments it often serves as a health check.
 const PATIENCE_US: u64 = 1_000_000;
@@ -117,16 +122,19 @@ impl Info {
     }
 
     fn keyspace(&self, figures: &Figures) -> Fields {
-        let visible =
-            figures.keys.iter().filter(|(shard, _)| self.visible_shard.is_none_or(|it| it == *shard));
-        let sum = |part: fn(&KeyCount) -> u64| {
-            visible.clone().map(|(_, count)| u128::from(part(count))).sum::<u128>()
+        let line = |(database, name)| {
+            let visible = figures
+                .keys
+                .iter()
+                .filter(|(shard, it, _)| *it == database && self.visible_shard.is_none_or(|it| it == *shard));
+            let sum = |part: fn(&KeyCount) -> u64| {
+                visible.clone().map(|(.., count)| u128::from(part(count))).sum::<u128>()
+            };
+            let (keys, expiring) = (sum(|count| count.keys), sum(|count| count.expiring));
+            let mean_ms = 1_000 * sum(|count| count.left_s) / expiring.max(1);
+            (keys > 0).then(|| (name, format!("keys={keys},expires={expiring},avg_ttl={mean_ms}")))
         };
-        let (keys, expiring) = (sum(|count| count.keys), sum(|count| count.expiring));
-        let mean_ms = 1_000 * sum(|count| count.left_s) / expiring.max(1);
-        Vec::from_iter(
-            (keys > 0).then(|| ("db0", format!("keys={keys},expires={expiring},avg_ttl={mean_ms}"))),
-        )
+        Database::all().zip(DATABASES).filter_map(line).collect()
     }
 }
 
@@ -195,7 +203,7 @@ pub fn config(context: &mut Context, args: Args) -> Result<(), Error> {
     let settings = [
         ("appendfsync", "always"),
         ("appendonly", "yes"),
-        ("databases", "1"),
+        ("databases", if context.node.level() >= Level::DATABASES { "16" } else { "1" }),
         ("maxmemory", "0"),
         ("maxmemory-policy", "noeviction"),
         ("proto-max-bulk-len", &max_value_bytes),

@@ -1,7 +1,7 @@
 //! `redis.call`: a script's commands go through the same table and the same planners as a client's.
 
 use skein_data::script::{Eval, Recorder};
-use skein_data::{Output, ShardId, Step};
+use skein_data::{Database, Output, ShardId, Step};
 use skein_lua::{Host, Stop};
 
 use super::counts::Counts;
@@ -10,7 +10,8 @@ use super::position::call_position;
 use crate::Args;
 use crate::error::{Error, quote};
 use crate::family::channels::{plan_pubsub, publish};
-use crate::family::connection::{self, Database};
+use crate::family::connection;
+
 use crate::family::scan::pattern;
 use crate::limits::is_too_long;
 use crate::login::Login;
@@ -19,6 +20,7 @@ use crate::plan::{Plan, is, name};
 use crate::procedure::{Access, Procedure};
 use crate::reply::Shape;
 use crate::resp::{Protocol, Writer};
+use crate::selection::{self, Selection};
 use crate::shares::shown_to_script;
 use crate::subscribers::Kind;
 use crate::table::{self, Action, Command, Scope};
@@ -35,7 +37,7 @@ pub(super) struct Calls<'r, 'a> {
     is_statement: bool,
     /// The current call's place in the script.
     site: usize,
-    database: Database,
+    pub selection: Selection,
     /// These two are scratch space for one call, reused to save allocations.
     plan: Plan,
     outputs: Vec<(u32, Output)>,
@@ -58,11 +60,12 @@ impl Host for Calls<'_, '_> {
         let mut out = Writer { bytes: reply, protocol };
         let result = self.dispatch(words, &mut out);
         self.count += 1;
-        self.lacks_level |= matches!(result, Err(Error::LevelNotActive { .. }));
+        self.lacks_level |= self.plan.omits_databases || matches!(result, Err(Error::LevelNotActive { .. }));
         if let [name, args @ ..] = words
+            && result.is_err()
             && is(name, "select")
         {
-            self.database.select(args, result.is_ok());
+            self.selection.on_failed(args);
         }
         match result {
             Ok(()) if self.is_statement => {}
@@ -106,7 +109,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         counts: &'r mut Counts,
         patterns: &'r mut Patterns,
     ) -> Self {
-        let (plan, outputs) = (Plan::for_block(0), Vec::new());
+        let (plan, outputs) = (Plan::for_block(Database::ZERO, 0), Vec::new());
         Self {
             eval,
             position,
@@ -116,7 +119,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             count: 0,
             is_statement: false,
             site: 0,
-            database: Database::Zero,
+            selection: Selection::default(),
             plan,
             outputs,
             has_read_time: false,
@@ -152,7 +155,12 @@ impl<'r, 'a> Calls<'r, 'a> {
             }
             (Action::Procedure(parse), ..) => {
                 let (Procedure { shape, body, .. }, position) = (parse(args)?, self.position());
-                let mut data = Access { recorder: self.recorder, position };
+                let mut data = Access {
+                    recorder: self.recorder,
+                    database: self.selection.database(),
+                    position,
+                    level: self.eval.level,
+                };
                 shape.write(&[(position, body(&mut data)?)], out);
             }
             // This has the pipeline run it alone, so that no neighbour waits for its search.
@@ -160,11 +168,15 @@ impl<'r, 'a> Calls<'r, 'a> {
                 return Err(Error::TransactionTooLarge);
             }
             (_, _, "keys") => {
-                let position = self.position();
-                let names = self.patterns.keys(pattern(args[0])?, position, self.recorder)?;
+                let (position, database) = (self.position(), self.selection.database());
+                let names = self.patterns.keys(database.key(pattern(args[0])?), position, self.recorder)?;
                 let declared = &self.eval.words[..self.eval.keys];
-                let names =
-                    shown_to_script(names, declared, self.visible_shard, self.recorder.source().slots());
+                let names = shown_to_script(
+                    names,
+                    declared,
+                    self.visible_shard.filter(|_| database.is_zero()),
+                    self.recorder.source().slots(),
+                );
                 self.lacks_share |= names.is_none();
                 let names = names.ok_or(Error::ShardLeaves)?;
                 names.iter().fold(out.array(names.len()), |out, name| out.bulk(name));
@@ -182,7 +194,10 @@ impl<'r, 'a> Calls<'r, 'a> {
             }
             (_, _, "ping") => connection::write_pong(args, out)?,
             (_, _, "echo") => _ = out.bulk(args[0]),
-            (_, _, "select") => connection::write_selected(args[0], out)?,
+            (_, _, "select") => {
+                self.selection.select(selection::parse(args[0], self.eval.level)?);
+                out.ok();
+            }
             _ => return Err(Error::Invalid("This Redis command is not allowed from script")),
         }
         Ok(())
@@ -194,7 +209,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             return Err(Error::UnknownCall(quote(words.first().copied().unwrap_or_default())));
         };
         if command.name != "select" {
-            self.database.check()?;
+            self.selection.check()?;
         }
         let wrong_arity = |_| Error::Invalid("Wrong number of args calling Redis command from script");
         command.check_arity(words.len()).map_err(wrong_arity)?;
@@ -218,7 +233,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         let position = self.position();
         let Self { plan, recorder, outputs, .. } = self;
         plan.start_call();
-        plan.level = self.eval.level;
+        (plan.level, plan.database) = (self.eval.level, self.selection.database());
         // Steps of the golden ratio keep the seeds of a script's calls far apart.
         plan.seed =
             Some(self.eval.seed.wrapping_add(u64::from(self.count).wrapping_mul(0x9e37_79b9_7f4a_7c15)));

@@ -59,9 +59,9 @@ impl Contention {
 
     /// A key of the only shard on which `run` has seen hot keys. A turn protects its own shard, and mostly the others too.
     fn decider<'a>(&self, run: &'a Run, slots: &SlotMap) -> Option<&'a Key> {
-        let turn_shard = self.turn.as_ref().map(|turn| slots.shard_of(&turn.key.name));
+        let turn_shard = self.turn.as_ref().map(|turn| slots.shard_of(&turn.key));
         let hot = decisive_keys(run).filter(|key| self.is_hot(key));
-        let mut hot = hot.map(|key| (key, slots.shard_of(&key.name)));
+        let mut hot = hot.map(|key| (key, slots.shard_of(key)));
         let is_protected = |shard| self.has_failed_in_turn && Some(shard) == turn_shard;
         let (key, shard) = hot.find(|(_, shard)| !is_protected(*shard))?;
         hot.all(|(_, other)| other == shard || is_protected(other)).then_some(key)
@@ -99,7 +99,7 @@ impl Contention {
         [began_us, running_us]: [u64; 2],
         host: &dyn ScriptHost,
     ) -> Option<Turn> {
-        let mut shards = self.changed.iter().map(|key| host.slot_map().shard_of(&key.name));
+        let mut shards = self.changed.iter().map(|key| host.slot_map().shard_of(key));
         let is_starved = shards
             .next()
             .is_some_and(|first| conflicts >= CONFLICTS_BEFORE_TURN || shards.any(|it| it != first));
@@ -144,9 +144,7 @@ impl Contention {
         let (key, slots, read) =
             (&self.turn.as_ref()?.key, host.slot_map(), BTreeSet::from_iter(decisive_keys(run)));
         let is_elsewhere = |step: &&Step| {
-            step.op.writes()
-                && !read.contains(&step.key)
-                && slots.shard_of(&step.key.name) != slots.shard_of(&key.name)
+            step.op.writes() && !read.contains(&step.key) && slots.shard_of(&step.key) != slots.shard_of(key)
         };
         let mut hasher = DefaultHasher::new();
         let count = run.steps.iter().filter(is_elsewhere).inspect(|step| step.hash(&mut hasher)).count();
@@ -214,10 +212,10 @@ impl Execution {
             let is_worthwhile = self.conflicts > 0 || self.program.size_bytes() <= MAX_DECIDED_BYTES as usize;
             return (!has_guessed && is_worthwhile && run.reads_one_shard(slots)).then(Box::default);
         };
-        let shard = slots.shard_of(&key.name);
+        let shard = slots.shard_of(&key);
         let elsewhere: BTreeSet<_> = decisive_keys(run)
             .chain(seen_keys(&run.steps).filter(|key| self.read_cache.has(key)))
-            .filter(|key| slots.shard_of(&key.name) != shard)
+            .filter(|&key| slots.shard_of(key) != shard)
             .collect();
         let may_guess = !self.was_refused
             && self.conflicts == 0

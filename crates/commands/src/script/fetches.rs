@@ -17,7 +17,7 @@ impl Execution {
         host: &dyn ScriptHost,
     ) -> Next {
         let probed = seen_keys(&run.steps).next().or(self.program.token.as_ref().map(|token| &token.key));
-        let probed = probed.map(|key| Key::data(key.name.clone()));
+        let probed = probed.map(Key::to_data);
         if run.first_guess(unknown_keys).is_some() {
             run.ask_for(|key| unknown_keys.contains(key));
         } else if let Some(key) = probed.filter(|_| !self.read_cache.listings.has_probed) {
@@ -38,9 +38,12 @@ impl Execution {
         run.fetch(run.missed_keys().into_iter().filter_map(whole));
         // A run that fails on a guess finds only one more key each time. The declared keys are likely to come next.
         if run.has_failed() {
-            let declared = self.program.scripts().flat_map(|eval| &eval.words[..eval.keys]);
-            let unknown =
-                declared.map(|name| Key::data(name.clone())).filter(|key| !self.read_cache.has(key));
+            let unknown = self
+                .program
+                .steps
+                .iter()
+                .flat_map(Step::declared_keys)
+                .filter(|key| !self.read_cache.has(key));
             run.fetch(unknown.map(|key| (Op::Exists, key)));
         }
     }

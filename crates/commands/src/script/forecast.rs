@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use skein_data::script::Snapshot;
-use skein_data::{Blob, ShardId, SlotMap};
+use skein_data::{Key, ShardId, SlotMap};
 
 /// The most that is added to a measured delay, and the most that a fetch counts for. A leader waits longer than both together.
 const MAX_MARGIN_MS: u64 = 20;
@@ -20,8 +20,8 @@ pub(super) struct Forecast {
     pub sent_us: u64,
     /// How long it took.
     pub run_us: u64,
-    /// The times in the last answer, each with the name of a key of its shard, until the next run takes them in.
-    unread: Vec<(Blob, u64)>,
+    /// The times in the last answer, each with a key of its shard, until the next run takes them in.
+    unread: Vec<(Key, u64)>,
     /// The last run was stale only for its times.
     was_mistimed: bool,
     /// How many runs were.
@@ -52,7 +52,7 @@ impl Forecast {
     }
 
     pub fn on_stale(&mut self, snapshots: &[Snapshot]) {
-        let time = |it: &Snapshot| Some((it.records.first()?.0.name.clone(), it.time.now_ms));
+        let time = |it: &Snapshot| Some((it.records.first()?.0.clone(), it.time.now_ms));
         self.unread = snapshots.iter().filter_map(time).collect();
         self.was_mistimed = snapshots.iter().all(|snapshot| snapshot.is_mistimed);
         self.misses += u32::from(self.was_mistimed);
@@ -70,8 +70,8 @@ impl Forecast {
             return;
         }
         let took_ms = read_us.saturating_sub(self.sent_us).div_ceil(1_000);
-        for (name, time_ms) in std::mem::take(&mut self.unread) {
-            let shard = slots.shard_of(&name);
+        for (key, time_ms) in std::mem::take(&mut self.unread) {
+            let shard = slots.shard_of(&key);
             let delay_ms = self.shards.get(&shard).map_or(took_ms.min(MAX_MARGIN_MS), |old| old.delay_ms);
             self.shards.insert(shard, Reading { time_ms, read_us, took_ms, delay_ms });
         }

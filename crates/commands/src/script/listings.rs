@@ -1,4 +1,6 @@
 //! Finds the names that a request's `KEYS` calls can return. [`Listing`] says how shards vouch for them.
+//!
+//! A pattern is held as a key, which also names its database.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,7 +25,7 @@ const SHORT_PAGE: u64 = cursor_at(SLOTS / 8);
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Listings {
     /// For each pattern, the output of its watch and the names that have been found.
-    found: BTreeMap<Blob, (u64, BTreeSet<Blob>)>,
+    found: BTreeMap<Key, (u64, BTreeSet<Blob>)>,
     pub size_bytes: usize,
     search: Option<Search>,
     /// Shards have been asked about the token, and about what a run has read on its way to `KEYS`.
@@ -34,41 +36,42 @@ pub(super) struct Listings {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Search {
-    patterns: Vec<Blob>,
+    /// They are of one database.
+    patterns: Vec<Key>,
     /// `None` until they are watched.
     walk: Option<Walk>,
 }
 
-fn only_slot(pattern: &Blob) -> Option<u16> {
-    Filter { pattern: Some(pattern.clone()), kind: None }.only_slot()
+fn only_slot(pattern: &Key) -> Option<u16> {
+    pattern.database.slot().or_else(|| Filter { pattern: Some(pattern.name.clone()), kind: None }.only_slot())
 }
 
 /// The walk over what `patterns` can match from `cursor` on, if anything.
 ///
 /// It skips slots only between pages. One page serves all tags of a small database, where a request for each would take longer.
-fn walk_from(cursor: u64, patterns: &[Blob]) -> Option<Walk> {
+fn walk_from(cursor: u64, patterns: &[Key]) -> Option<Walk> {
     let slots = patterns.iter().map(|pattern| only_slot(pattern).map_or((0, SLOTS), |slot| (slot, slot + 1)));
     let left =
         slots.map(|(first, end)| (cursor_at(first).max(cursor), cursor_at(end))).filter(|(at, end)| at < end);
     let (cursor, end) = left.reduce(|all, one| (all.0.min(one.0), all.1.max(one.1)))?;
-    Some(Walk { cursor, end, ..Walk::all(Some(KEYS_PER_PAGE)) })
+    Some(Walk { cursor, end, ..Walk::over(patterns[0].database, Some(KEYS_PER_PAGE)) })
 }
 
 fn size_of_name(name: &[u8]) -> usize {
     size_of::<Blob>() + name.len()
 }
 
-fn step(position: u32, pattern: &Blob, listing: Listing) -> Step {
-    let key = only_slot(pattern).map_or_else(Key::all, |_| Key::data(pattern.clone()));
+fn step(position: u32, pattern: &Key, listing: Listing) -> Step {
+    let key = only_slot(pattern).map_or_else(Key::all, |_| pattern.clone());
     Step { position, key, op: Op::Listing(listing.into()) }
 }
 
 impl Listings {
     /// The check of a pattern that has been searched for. A request that `lacks_room` for the keys' records does without them. Any other
     /// tests each name, so that it need not search again when a key goes.
-    pub fn check(&self, pattern: &Blob, lacks_room: bool) -> Option<Listing> {
+    pub fn check(&self, pattern: &Key, lacks_room: bool) -> Option<Listing> {
         let (since, names) = self.found.get(pattern)?;
-        let (pattern, since, names) = (pattern.clone(), *since, names.iter().cloned().collect());
+        let (pattern, since, names) = (pattern.name.clone(), *since, names.iter().cloned().collect());
         Some(match lacks_room {
             true => Listing::CheckBoth { pattern, since, names },
             false => Listing::Check { pattern, since, names },
@@ -76,9 +79,9 @@ impl Listings {
     }
 
     /// Begins to search for the patterns that a run has lacked, if there are any, and returns the first request. All but the first rest on a guess.
-    pub fn search(&mut self, lacking: &[Blob]) -> Option<Transaction> {
-        let patterns =
-            Vec::from_iter(lacking.iter().take(if self.is_wary { 1 } else { usize::MAX }).cloned());
+    pub fn search(&mut self, lacking: &[Key]) -> Option<Transaction> {
+        let alike = lacking.iter().filter(|it| it.database == lacking[0].database);
+        let patterns = Vec::from_iter(alike.take(if self.is_wary { 1 } else { usize::MAX }).cloned());
         self.has_probed &= !self.is_wary;
         self.search = (!patterns.is_empty()).then_some(Search { patterns, walk: None });
         self.request(None)
@@ -99,7 +102,7 @@ impl Listings {
     pub fn request(&self, closed_shards: Option<u16>) -> Option<Transaction> {
         let Search { patterns, walk } = self.search.as_ref()?;
         let watch =
-            |(pattern, position): (&Blob, _)| step(position, pattern, Listing::Watch(pattern.clone()));
+            |(pattern, position): (&Key, _)| step(position, pattern, Listing::Watch(pattern.name.clone()));
         let watches = || Transaction { steps: patterns.iter().zip(0..).map(watch).collect(), token: None };
         let confirming = |walk: Walk| match closed_shards {
             Some(closed_shards) => Walk { visible: Some([0..=SLOTS - 1].into()), closed_shards, ..walk },
@@ -137,13 +140,13 @@ impl Listings {
         false
     }
 
-    fn on_watched(&mut self, patterns: &[Blob], since: u64) -> Option<Walk> {
+    fn on_watched(&mut self, patterns: &[Key], since: u64) -> Option<Walk> {
         self.found.extend(patterns.iter().map(|pattern| (pattern.clone(), (since, BTreeSet::new()))));
         walk_from(0, patterns)
     }
 
     /// If the first pattern has a tag, leaves those without one to a later search, which the request may never need.
-    fn put_off_guesses(&mut self, patterns: &mut Vec<Blob>) {
+    fn put_off_guesses(&mut self, patterns: &mut Vec<Key>) {
         if only_slot(&patterns[0]).is_some() {
             for pattern in patterns.extract_if(.., |pattern| only_slot(pattern).is_none()) {
                 let (_, names) = self.found.remove(&pattern).unwrap_or_default();
@@ -153,10 +156,10 @@ impl Listings {
     }
 
     /// Returns the rest of the walk.
-    fn on_page(&mut self, patterns: &[Blob], page: &WalkResult) -> Option<Walk> {
+    fn on_page(&mut self, patterns: &[Key], page: &WalkResult) -> Option<Walk> {
         let sorted = BTreeSet::from_iter(page.keys.iter().map(|(name, _)| &name[..]));
         for pattern in patterns {
-            let (glob, prefix) = (Glob::new(pattern), Glob::prefix(pattern));
+            let (glob, prefix) = (Glob::new(&pattern.name), Glob::prefix(&pattern.name));
             let candidates = sorted.range(prefix..).take_while(|name| name.starts_with(prefix));
             for name in candidates.filter(|name| glob.matches(name)) {
                 self.size_bytes += size_of_name(name);
@@ -179,9 +182,9 @@ impl Listings {
 #[derive(Default)]
 pub(super) struct Patterns {
     /// Those whose checks are among its steps.
-    checked: BTreeSet<Blob>,
+    checked: BTreeSet<Key>,
     /// The first that nobody has searched for, in the order of the calls. If there are any, the run must not commit.
-    pub lacking: Vec<Blob>,
+    pub lacking: Vec<Key>,
     /// How many steps came before the first of those.
     pub lacking_at: Option<usize>,
 }
@@ -192,21 +195,16 @@ impl Patterns {
     }
 
     /// Runs a call of `KEYS`.
-    pub fn keys(
-        &mut self,
-        pattern: Blob,
-        position: u32,
-        recorder: &mut Recorder,
-    ) -> Result<Vec<Blob>, Error> {
-        let glob = Glob::new(&pattern);
+    pub fn keys(&mut self, pattern: Key, position: u32, recorder: &mut Recorder) -> Result<Vec<Blob>, Error> {
+        let glob = Glob::new(&pattern.name);
         let mut work_bytes = size_of::<Glob>() / 16 + recorder.steps();
-        let written = recorder.written_names().inspect(|name| work_bytes += name.len());
+        let written = recorder.written_names(pattern.database).inspect(|name| work_bytes += name.len());
         let mut candidates = BTreeSet::from_iter(written.filter(|name| glob.matches(name)).cloned());
         let check = recorder.source().listing(&pattern);
         let mut names = Vec::new();
         match &check {
             Some(Listing::Check { names, .. }) => candidates.extend(names.iter().cloned()),
-            Some(Listing::CheckBoth { .. }) if recorder.has_flushed() => {}
+            Some(Listing::CheckBoth { .. }) if recorder.has_flushed(pattern.database) => {}
             Some(Listing::CheckBoth { names: found, .. }) => {
                 work_bytes += found.iter().map(|name| size_of_name(name)).sum::<usize>();
                 names.extend(found.iter().filter(|&name| !candidates.contains(name)).cloned());
@@ -218,8 +216,11 @@ impl Patterns {
         recorder.charge(work_bytes as u64)?;
         let check =
             check.filter(|_| self.checked.insert(pattern.clone())).map(|it| step(position, &pattern, it));
-        let tests =
-            candidates.into_iter().map(|name| Step { position, key: Key::data(name), op: Op::Exists });
+        let tests = candidates.into_iter().map(|name| Step {
+            position,
+            key: pattern.database.key(name),
+            op: Op::Exists,
+        });
         for step in check.into_iter().chain(tests) {
             let name = step.key.name.clone();
             if !recorder.has_room(std::slice::from_ref(&step)) {

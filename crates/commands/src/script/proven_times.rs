@@ -19,7 +19,7 @@ impl ProvenTimes {
     /// For the answer to an attempt with these steps. It `is_read` if it cannot write.
     pub fn new(steps: &[Step], is_read: bool, slots: &SlotMap) -> Self {
         let showing = |precision| steps.iter().filter(move |step| step.shows_time() == Some(precision));
-        let shard = |step: &Step| slots.shard_of(&step.key.name);
+        let shard = |step: &Step| slots.shard_of(&step.key);
         let is_alone = |first: &ShardId| is_read && steps.iter().all(|step| shard(step) == *first);
         Self {
             exact: showing(Precision::Millis).next().map(shard).or(steps.first().map(shard).filter(is_alone)),
@@ -29,7 +29,7 @@ impl ProvenTimes {
 
     /// Whether this `TTL` or `PTTL` is right.
     pub fn covers(&self, step: &Step, slots: &SlotMap) -> bool {
-        self.exact == Some(slots.shard_of(&step.key.name))
+        self.exact == Some(slots.shard_of(&step.key))
             || (step.shows_time() == Some(Precision::Seconds) && self.ttls.contains(&step.key))
     }
 }

@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 
 use skein_data::{
-    Answer, AwaitedKey, Blob, CollectionOp, Condition, Key, Op, Output, Rejection, Step, StepError, StreamId,
+    Answer, AwaitedKey, CollectionOp, Condition, Key, Op, Output, Rejection, Step, StepError, StreamId,
     StreamOp, Transaction, ValueType, Want,
 };
 
@@ -65,8 +65,8 @@ pub(super) enum Unanswered {
     Refused(Error),
 }
 
-pub(super) fn transaction<'a>(steps: impl Iterator<Item = (&'a Blob, Op)>) -> Transaction {
-    let step = |(position, (key, op)): (u32, (&Blob, Op))| Step { position, key: Key::data(key.clone()), op };
+pub(super) fn transaction(steps: impl Iterator<Item = (Key, Op)>) -> Transaction {
+    let step = |(position, (key, op)): (u32, (Key, Op))| Step { position, key, op };
     Transaction { steps: (0..).zip(steps).map(step).collect(), token: None }
 }
 
@@ -86,12 +86,14 @@ impl Blocked {
     pub fn new(plan: Plan, now_us: u64) -> Option<Self> {
         let (planned, Waiting { timeout_ms, goal }) = (plan.transaction, *plan.waiting?);
         let look = match &goal {
-            Goal::Pop { keys, .. } => transaction(keys.iter().map(|key| (key, Op::Type))),
-            Goal::Move(source) => transaction([(source, Op::Type)].into_iter()),
+            Goal::Pop { keys, .. } => {
+                transaction(keys.iter().map(|key| (plan.database.key(key.clone()), Op::Type)))
+            }
+            Goal::Move(source) => transaction([(plan.database.key(source.clone()), Op::Type)].into_iter()),
             Goal::ReadNew(group) => transaction(group_look::reads(&planned.steps, group)),
             Goal::Read { .. } => {
-                let reads = planned.steps.iter().map(|step| (&step.key.name, step.op.clone()));
-                let last_ids = planned.steps.iter().map(|step| (&step.key.name, StreamOp::LastId.into()));
+                let reads = planned.steps.iter().map(|step| (step.key.clone(), step.op.clone()));
+                let last_ids = planned.steps.iter().map(|step| (step.key.clone(), StreamOp::LastId.into()));
                 transaction(reads.chain(last_ids))
             }
         };
@@ -128,11 +130,13 @@ impl Blocked {
             }
         }
         let (keys, until_us) = match (self.next, &self.goal) {
-            (Next::Take(at), Goal::Pop { keys, pop, .. }) => {
+            (Next::Take(at), Goal::Pop { pop, .. }) => {
                 let as_seen =
                     |at| if self.mistyped.contains(&at) { Condition::Exists } else { Condition::Absent };
-                let guards = (0..at).map(|at| (&keys[at], Op::Guard(as_seen(at))));
-                return Ok(Request::Run(transaction(guards.chain([(&keys[at], pop.clone())])).into()));
+                let guards = (0..at).map(|at| (self.look.steps[at].key.clone(), Op::Guard(as_seen(at))));
+                return Ok(Request::Run(
+                    transaction(guards.chain([(self.look.steps[at].key.clone(), pop.clone())])).into(),
+                ));
             }
             (Next::Take(_), _) => return Ok(Request::Run(self.take.clone().into())),
             (Next::Look, _) => {
@@ -189,19 +193,16 @@ impl Blocked {
 
     fn awaited(&self) -> Vec<AwaitedKey> {
         match &self.goal {
-            Goal::Pop { keys, pop, .. } => {
+            Goal::Pop { pop, .. } => {
                 let want = if popped_type(pop) == ValueType::List { Want::Element } else { Want::Member };
-                keys.iter().map(|key| (key.clone(), want.clone())).collect()
+                self.look.steps.iter().map(|step| (step.key.clone(), want.clone())).collect()
             }
-            Goal::ReadNew(group) => self
-                .look
-                .steps
-                .iter()
-                .map(|step| (step.key.name.clone(), Want::NewTo(group.clone())))
-                .collect(),
-            Goal::Move(source) => vec![(source.clone(), Want::Element)],
+            Goal::ReadNew(group) => {
+                self.look.steps.iter().map(|step| (step.key.clone(), Want::NewTo(group.clone()))).collect()
+            }
+            Goal::Move(_) => vec![(self.look.steps[0].key.clone(), Want::Element)],
             Goal::Read { .. } => {
-                let keys = self.look.steps.iter().map(|step| step.key.name.clone());
+                let keys = self.look.steps.iter().map(|step| step.key.clone());
                 keys.zip(self.passed.iter().copied().map(Want::EntryAfter)).collect()
             }
         }

@@ -51,7 +51,7 @@ impl Traits {
         };
         for Step { op, .. } in plan.steps() {
             traits.needs_batch |= matches!(op, Op::Guard(_) | Op::Require(_));
-            traits.needs_merge |= matches!(op, Op::Flush);
+            traits.needs_merge |= op.flushes();
             traits.is_script |= matches!(op, Op::Eval(_));
             traits.writes |= op.writes();
             traits.adds_entries |= adds_entry(op);
@@ -132,7 +132,7 @@ impl<'a> Combination<'a> {
                 Keep::From(kept_id) => kept_id > first_id,
             },
             (_, Some(_)) => step.op.discards_value(self.host.unix_us() / 1_000),
-            (_, None) => matches!(step.op, Op::Flush),
+            (_, None) => step.op.flushes(),
         };
         self.traits.adds_entries && plan.steps().iter().any(|step| removes(step) || replaces(step))
     }

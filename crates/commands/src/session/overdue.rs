@@ -76,18 +76,19 @@ impl Started {
 
 /// The shards that a plan needs, in order. One that names no keys may need any.
 pub(super) fn shards_of(plan: &Plan, slots: &SlotMap) -> Vec<ShardId> {
-    let mut names: Vec<_> = plan.transaction.token.iter().map(|token| &token.key.name).collect();
+    let mut keys: Vec<_> = plan.transaction.token.iter().map(|token| token.key.clone()).collect();
     for step in plan.steps() {
         match &step.op {
-            Op::Eval(eval) if eval.keys > 0 => names.extend(&eval.words[..eval.keys]),
+            Op::Eval(eval) if eval.keys > 0 => keys.extend(step.declared_keys()),
+            _ if !step.key.database.is_zero() => keys.push(step.key.clone()),
             Op::Eval(_) | Op::Walk(_) => return slots.active().collect(),
             _ if step.key.space == Space::All => return slots.active().collect(),
-            _ => names.push(&step.key.name),
+            _ => keys.push(step.key.clone()),
         }
     }
     // Thousands of steps can share one long key.
-    names.dedup();
-    let mut shards: Vec<_> = names.into_iter().map(|name| slots.shard_of(name)).collect();
+    keys.dedup();
+    let mut shards: Vec<_> = keys.iter().map(|key| slots.shard_of(key)).collect();
     shards.sort_unstable();
     shards.dedup();
     shards

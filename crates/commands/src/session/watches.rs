@@ -115,7 +115,7 @@ impl Watches {
             (self.renewed_since_us, self.next_renewal_us) = (Some(now_us), now_us + RENEWAL_PAUSE_US);
             let missing =
                 self.versions.iter().filter(|(_, version)| matches!(version, Watched::Missing { .. }));
-            transaction(missing.map(|(key, &version)| (&key.name, guard_of(version))))
+            transaction(missing.map(|(key, &version)| (key.clone(), guard_of(version))))
         })
     }
 

@@ -48,6 +48,7 @@ pub(crate) enum Control {
     Once,
     Outcome,
     Time,
+    Select,
     Reset,
     Quit,
 }
@@ -123,9 +124,9 @@ impl Command {
         // The rights follow from the rest of the row, so that a new command cannot be left unguarded.
         let needs = Some(match action {
             Action::Local(_)
-            | Action::Control(Control::Async | Control::Multi | Control::Discard | Control::Time) => {
-                Rights::Monitor
-            }
+            | Action::Control(
+                Control::Async | Control::Multi | Control::Discard | Control::Time | Control::Select,
+            ) => Rights::Monitor,
             _ => Rights::ReadOnly,
         });
         Self {
@@ -175,7 +176,6 @@ impl Command {
         Self { uses, ..self }
     }
 
-    #[allow(dead_code, reason = "not every level adds a command")]
     const fn since(self, since: Level) -> Self {
         Self { since, ..self }
     }
@@ -388,6 +388,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
         ]),
         ("generic", &[
             procedure("copy", -3, copy::copy, "Copies a key's value and time to live.").writes(FirstTwo),
+            procedure("move", 3, copy::move_to, "Moves a key to another database.").writes(First).since(Level::DATABASES),
             procedure("rename", 3, copy::rename, "Moves a value to another key.").writes(FirstTwo),
             procedure("renamenx", 3, copy::renamenx, "Moves a value to a key that does not exist.").writes(FirstTwo),
             procedure("dump", 2, dump::dump, "Returns a key's value in Redis's serialized form.").reads(First),
@@ -440,12 +441,12 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             local("client", -2, connection::client, "Names the connection, or lists or closes this node's.").only(TopLevel),
             local("ping", -1, connection::ping, "Returns PONG, or its argument.").uses(Uses::Nothing),
             local("echo", 2, connection::echo, "Returns its argument.").uses(Uses::Nothing),
-            local("select", 2, connection::select, "Selects database 0, the only one.").uses(Uses::Nothing),
+            control("select", 2, Select, "Selects the database for the commands that follow."),
         ]),
         ("server", &[
-            data("dbsize", 1, scan::dbsize, "Counts all keys, one by one.").only(OutsideBlock),
-            data("flushall", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
-            data("flushdb", -1, keys::flush, "Deletes all keys at one instant.").writes(Keys::None).for_admins(),
+            data("dbsize", 1, scan::dbsize, "Counts the database's keys, one by one.").only(OutsideBlock),
+            data("flushall", -1, keys::flushall, "Deletes the keys of all databases at one instant.").writes(Keys::None).for_admins(),
+            data("flushdb", -1, keys::flushdb, "Deletes the database's keys at one instant.").writes(Keys::None).for_admins(),
             data("memory", -2, inspect::memory, "Estimates the bytes that a key takes.").reads(Second),
             local("info", -1, server::info, "Describes this node."),
             local("slowlog", -2, server::slowlog, "Returns this node's latest slow requests."),

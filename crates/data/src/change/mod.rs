@@ -7,6 +7,7 @@ mod commands;
 mod edits;
 mod groups;
 mod pending;
+mod selects;
 
 use std::collections::BTreeSet;
 
@@ -15,8 +16,8 @@ use smallvec::SmallVec;
 
 use crate::executor::format_integer;
 use crate::{
-    Blob, Control, ControlOp, Handover, Key, Part, Record, RestoreStage, ShardId, Space, Timestamp,
-    TokenWindow, Value, Verdict, Version, View, Write,
+    Blob, Control, ControlOp, Database, Databases, Handover, Key, Op, Part, Record, RestoreStage, ShardId,
+    Space, Timestamp, TokenWindow, Value, Verdict, Version, View, Write,
 };
 
 /// What one transaction, or one batch, has changed on one shard. The rows that a move copies and deletes are no change.
@@ -30,7 +31,7 @@ pub struct Change {
     pub unix_ms: u64,
     /// A deadline of this shard, less this, is a Unix time.
     pub offset_ms: i64,
-    /// It has first removed all the shard's keys. The rest is what it has done afterwards.
+    /// It has first removed all the shard's keys, of every database. The rest is what it has done afterwards.
     pub flushes: bool,
     /// It has given these slots to another shard, whose epoch for them is the timestamp. Both shards record that.
     pub flip: Option<Handover>,
@@ -38,6 +39,7 @@ pub struct Change {
     /// [stands in](ControlOp::Adopt) for a flip that the shard has lost. No reader can go on from before it.
     pub restores: bool,
     /// What it has done to keys, in order.
+    #[serde(with = "selects")]
     pub edits: Vec<Edit>,
     /// The writes that do not follow from the edits. The last may be no row, and name [the transaction's shards](Self::shards).
     writes: Vec<Write>,
@@ -50,7 +52,10 @@ pub struct Edit {
     pub member: u16,
     /// Orders a member's edits on different shards.
     pub position: u32,
-    /// The key.
+    /// The key's database.
+    #[serde(skip)]
+    pub database: Database,
+    /// The key's name.
     pub key: Blob,
     /// What it has done.
     pub op: EditOp,
@@ -77,6 +82,15 @@ pub enum EditOp {
         /// Its arguments after the key.
         args: Vec<Blob>,
     },
+    /// All keys of the database are gone. The edit names no key.
+    Flush,
+}
+
+impl Edit {
+    /// Its key, with the database.
+    pub fn whole_key(&self) -> Key {
+        if self.op == EditOp::Flush { self.database.all_keys() } else { self.database.key(self.key.clone()) }
+    }
 }
 
 impl EditOp {
@@ -135,11 +149,12 @@ impl Change {
             let flips = matches!(action, ControlOp::Flip { .. }) && Verdict::are_applied(verdicts);
             return flips.then_some(Self { flip: Some(*handover), ..change });
         }
-        change.flushes = writes.first()?.0.space == Space::All;
+        change.flushes =
+            writes.first()?.0.space == Space::All && part.steps.iter().any(|step| step.op == Op::Flush);
         let has_run = edits::list(&mut change.edits, part, (window, timestamp), verdicts, view)?;
         let counters = if has_run { change.keys_only_added_to() } else { BTreeSet::new() };
         let is_stored = |(key, _): &&Write| match key.space {
-            Space::Data => has_run && !counters.contains(&key.name),
+            Space::Data => has_run && !counters.contains(&(key.database, &key.name)),
             Space::Token | Space::Page | Space::Element => true,
             Space::Deadline | Space::Deletion | Space::All => false,
         };
@@ -163,7 +178,7 @@ impl Change {
     /// Notes all shards of its transaction. That goes under a key of no slot, which the readers of every release pass over.
     pub fn name_shards(&mut self, shards: &[ShardId]) {
         let name = SmallVec::<[u8; 16]>::from_iter(shards.iter().flat_map(|shard| shard.to_le_bytes()));
-        self.writes.push((Key { space: Space::All, name: Blob::new(&name) }, None));
+        self.writes.push((Key { name: Blob::new(&name), ..Key::all() }, None));
     }
 
     /// All shards of its transaction, also those that it has only read. Release 0.2.0 does not record them.
@@ -172,33 +187,41 @@ impl Change {
         Some(key.name.as_chunks().0.iter().copied().map(ShardId::from_le_bytes))
     }
 
-    fn keys_only_added_to(&self) -> BTreeSet<&Blob> {
+    fn keys_only_added_to(&self) -> BTreeSet<(Database, &Blob)> {
         let keys = |adds| {
             let edits = self.edits.iter().filter(move |edit| matches!(edit.op, EditOp::Add(_)) == adds);
-            BTreeSet::from_iter(edits.map(|edit| &edit.key))
+            BTreeSet::from_iter(edits.map(|edit| (edit.database, &edit.key)))
         };
         &keys(true) - &keys(false)
     }
 
-    /// What it does to keys, their pages and tokens, in order, after its flush if it has one. A key may come more than once.
+    /// The databases whose keys it first removes from its shard.
+    pub fn flushed(&self) -> Databases {
+        let some = self.edits.iter().filter(|edit| edit.op == EditOp::Flush).map(|edit| edit.database);
+        Database::all().filter(|_| self.flushes).chain(some).collect()
+    }
+
+    /// What it does to keys, their pages and tokens, in order, after its [flushes](Self::flushed). A key may come more than once.
     /// Deadlines are in the shard's time. The expiry index and the records of deletions are left out.
     pub fn rows(&self) -> impl Iterator<Item = (Key, Row)> {
         let stored = self.writes.iter().filter(|(key, _)| key.space == Space::Data);
-        let stored = BTreeSet::from_iter(stored.map(|(key, _)| &key.name));
+        let stored = BTreeSet::from_iter(stored.map(|(key, _)| (key.database, &key.name)));
         let version = Version { latest: self.timestamp, adds: 0 };
         let implied =
-            self.edits.iter().filter(move |edit| !stored.contains(&edit.key)).filter_map(move |edit| {
-                let row = match &edit.op {
-                    EditOp::Set { value, .. } => Row::Write(Some(Record {
-                        value: Value::String(value.clone()),
-                        version,
-                        deadline_ms: None,
-                    })),
-                    EditOp::Add(by) => Row::Add(*by),
-                    EditOp::Delete | EditOp::Command { .. } => return None,
-                };
-                Some((Key::data(edit.key.clone()), row))
-            });
+            self.edits.iter().filter(move |edit| !stored.contains(&(edit.database, &edit.key))).filter_map(
+                move |edit| {
+                    let row = match &edit.op {
+                        EditOp::Set { value, .. } => Row::Write(Some(Record {
+                            value: Value::String(value.clone()),
+                            version,
+                            deadline_ms: None,
+                        })),
+                        EditOp::Add(by) => Row::Add(*by),
+                        EditOp::Delete | EditOp::Command { .. } | EditOp::Flush => return None,
+                    };
+                    Some((edit.whole_key(), row))
+                },
+            );
         let stored = self.writes.iter().filter(|(key, _)| key.space != Space::All);
         implied.chain(stored.map(|(key, record)| (key.clone(), Row::Write(record.clone()))))
     }

@@ -2,13 +2,13 @@
 //!
 //! Once a transaction is decided, what it writes to a key depends only on that key, for any other might live on another shard. So
 //! a key that cannot be read is **unknown** from then on, with all that it owns, and the others get exactly the writes of a real replay.
-//! A write that does not read the key, such as `SET`, makes its record known again, and a flush does so for all keys.
+//! A write that does not read the key, such as `SET`, makes its record known again, and a flush does so for all keys of its database.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Applied, replay_one};
-use crate::{Answer, Key, Op, Part, Record, Space, Timestamp, TokenWindow, Verdict, View, Write};
+use crate::{Answer, Key, Op, Part, Record, Section, Space, Timestamp, TokenWindow, Verdict, View, Write};
 
 /// What a replay has written since its start or its last [mark](Self::mark), and what it could not work out.
 #[derive(Debug, Default)]
@@ -58,24 +58,27 @@ impl Scratch {
         self.unreadable.insert(key.clone());
     }
 
-    /// The unknown keys, but for those whose records in this space are known all the same.
-    pub fn unknown_in(&self, space: Space) -> impl Iterator<Item = &Key> {
-        self.unknown.iter().filter(move |key| space != Space::Data || self.unreadable.contains(key))
+    /// The unknown keys, but for those whose records in this section are known all the same.
+    pub fn unknown_in(&self, Section { space, database }: Section) -> impl Iterator<Item = &Key> {
+        self.unknown.iter().filter(move |key| {
+            key.database == database && (space != Space::Data || self.unreadable.contains(key))
+        })
     }
 
     fn last_write(&self, key: &Key) -> Option<Option<Record>> {
         let find = |key: &Key| self.written.get(key).or_else(|| self.written_earlier.get(key));
-        find(key).or_else(|| find(&Key::all()).filter(|_| key.space.is_flushed())).cloned()
+        find(key).or_else(|| find(&key.database.all_keys()).filter(|_| key.space.is_flushed())).cloned()
     }
 
-    /// A flush is noted as a write of [`Key::all`].
+    /// A flush is noted as a write of [all keys](crate::Database::all_keys).
     fn write(&mut self, writes: Vec<Write>) {
         for (key, record) in writes {
             if key.space == Space::All {
-                self.written.retain(|key, _| !key.space.is_flushed());
-                self.written_earlier.retain(|key, _| !key.space.is_flushed());
-                self.unknown.clear();
-                self.unreadable.clear();
+                let stays = |it: &Key| it.database != key.database || !it.space.is_flushed();
+                self.written.retain(|it, _| stays(it));
+                self.written_earlier.retain(|it, _| stays(it));
+                self.unknown.retain(stays);
+                self.unreadable.retain(stays);
             }
             self.unreadable.remove(&key);
             self.written.insert(key, record);

@@ -124,5 +124,5 @@ impl Collection {
 }
 
 pub(crate) fn page_key(key: &Key, number: u32) -> Key {
-    Key { space: Space::Page, name: Blob::joined(&key.name, &number.to_be_bytes()) }
+    Space::Page.of(key.database).key(Blob::joined(&key.name, &number.to_be_bytes()))
 }

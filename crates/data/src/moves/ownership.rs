@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Control, ControlOp, Handover, Key, MapChanges, MoveId, Part, Rejection, RestoreStage, Roster, ShardId,
-    SlotMap, SlotRange, Succession, Timestamp, TokenWindow, Verdict, slot_of,
+    Control, ControlOp, Databases, Handover, InSlot, Key, MapChanges, MoveId, Part, Rejection, RestoreStage,
+    Roster, SLOTS, ShardId, SlotMap, SlotRange, Succession, Timestamp, TokenWindow, Verdict,
 };
 
 /// What a shard's log says about slots. The default is that of a cluster in which none has ever moved. This is a stored format.
@@ -132,8 +132,10 @@ impl Ownership {
         let is_unserved =
             move |&slot: &u16| self.served_from(slot).is_none_or(|it| it.epoch.counter >= clock);
         // A flush names no key, and would remove what a restore has loaded so far.
-        let flushed = (self.is_closed() && part.flushes()).then_some(0);
-        keys.map(|key| slot_of(&key.name)).filter(is_unserved).chain(flushed)
+        let closed = (self.is_closed() && part.flushes()).then_some(0);
+        let flushed =
+            part.steps.iter().filter(|step| step.op.flushes()).filter_map(|step| step.key.database.slot());
+        keys.map(Key::slot).chain(flushed).filter(is_unserved).chain(closed)
     }
 
     /// Whether a part that arrives now may run here.
@@ -160,6 +162,11 @@ impl Ownership {
     /// Whether the shard owns all these slots.
     pub fn owns(&self, slots: RangeInclusive<u16>) -> bool {
         self.map.ranges_in(slots).iter().all(|range| range.owner == self.shard)
+    }
+
+    /// Whether a flush of these databases removes rows that its move copies.
+    pub fn is_move_flushed(&self, flushed: Databases) -> bool {
+        flushed.iter().any(|it| self.is_moving(&it.slot().map_or(0..=SLOTS - 1, |slot| slot..=slot)))
     }
 
     /// Whether its move concerns any of these slots.

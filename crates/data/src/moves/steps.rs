@@ -44,7 +44,7 @@ impl Control {
                 Space::Deletion => *date = window.period,
                 _ => {
                     *date = date.saturating_add_signed(shift_ms).min(END_OF_TIME_MS);
-                    let entry = Due { deadline_ms: *date, name: key.name.clone() }.entry();
+                    let entry = Due { deadline_ms: *date, key: key.clone() }.entry();
                     entries.push((entry, Some(Due::entry_record())));
                 }
             }

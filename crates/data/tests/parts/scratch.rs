@@ -41,7 +41,8 @@ fn replay(
 }
 
 fn is_known(scratch: &Scratch, key: &Key) -> bool {
-    key.owning_key().is_none_or(|owner| !scratch.unknown_in(key.space).any(|unknown| *unknown == owner))
+    key.owning_key()
+        .is_none_or(|owner| !scratch.unknown_in(key.space.into()).any(|unknown| *unknown == owner))
 }
 
 /// Now and then a flush, or a blind write of a hash that may have had pages.

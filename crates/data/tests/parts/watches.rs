@@ -45,7 +45,10 @@ fn a_key_that_comes_and_goes_has_changed() {
         |database| {
             database.run_each("a", [set(1), ExpiryOp::Limit(Deadline::In(1), Default::default()).into()]);
             database.window.now_ms += 1;
-            database.run(Due::expire([Due { deadline_ms: database.window.now_ms, name: "a".into() }]));
+            database.run(Due::expire([Due {
+                deadline_ms: database.window.now_ms,
+                key: skein_data::Key::data("a"),
+            }]));
         },
         |database| {
             database.run_each("a", [set(1)]);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Blob, Key, MapChanges, WaiterId, Want};
+use skein_data::{Blob, Database, Key, MapChanges, WaiterId, Want};
 
 use crate::{Destinations, OriginTag, PreparedPart, Tick, TimeLimit, TxnId};
 
@@ -57,13 +57,36 @@ pub enum Request {
 
 /// A blocked client waits at a key, or does so no longer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedWait", into = "EncodedWait")]
 pub struct Wait {
     /// The client.
     pub waiter: WaiterId,
-    /// The key's name.
-    pub key: Blob,
+    /// The key.
+    pub key: Key,
     /// `None` ends the wait.
     pub want: Option<Want>,
+}
+
+/// A waiter's number leaves room for the database.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Wait")]
+struct EncodedWait {
+    waiter: WaiterId,
+    key: Blob,
+    want: Option<Want>,
+}
+
+impl From<Wait> for EncodedWait {
+    fn from(Wait { waiter, key, want }: Wait) -> Self {
+        Self { waiter: key.database.pack(waiter), key: key.name, want }
+    }
+}
+
+impl From<EncodedWait> for Wait {
+    fn from(EncodedWait { waiter, key, want }: EncodedWait) -> Self {
+        let (database, waiter) = Database::unpack(waiter);
+        Self { waiter, key: database.key(key), want }
+    }
 }
 
 /// What a delegate says about a script's [turn](skein_data::script::Turn).

@@ -20,12 +20,12 @@ const MAX_HELD_BYTES: usize = 64 << 20;
 /// It also holds a list of groups, consumers or pending entries that precedes the other fields of its object, as in no export.
 const MAX_GROUPS_BYTES: usize = 1 << 30;
 
-/// Gives `sink` the keys in some JSON lines, as keys of `database`. An error says at which line and column it is.
-pub fn read(input: impl Read, database: u64, sink: &mut impl KeySink) -> serde_json::Result<()> {
+/// Gives `sink` the keys in some JSON lines. An error says at which line and column it is.
+pub fn read(input: impl Read, sink: &mut impl KeySink) -> serde_json::Result<()> {
     let room_bytes = &Cell::new(MAX_HELD_BYTES);
     let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
     let mut parser = serde_json::Deserializer::from_reader(BufReader::new(Metered { text, room_bytes }));
-    let mut keys = Keys { sink, database, room_bytes, open_exports: 0 };
+    let mut keys = Keys { sink, database: 0, room_bytes, open_exports: 0 };
     loop {
         match parser.end() {
             Err(more) if more.is_syntax() => keys.deserialize(&mut parser)?,
@@ -58,6 +58,7 @@ impl<R: Read> Read for Metered<'_, R> {
 /// Reads one key, or an array of keys.
 struct Keys<'a, S> {
     sink: &'a mut S,
+    /// That of the key which is being read.
     database: u64,
     room_bytes: &'a Cell<usize>,
     /// The first lines of exports so far, less the last ones.
@@ -72,6 +73,7 @@ enum Field {
     Value,
     ExpiresAtMs,
     Export,
+    Db,
 }
 
 impl<'de, S: KeySink> DeserializeSeed<'de> for &mut Keys<'_, S> {
@@ -98,7 +100,8 @@ impl<'de, S: KeySink> Visitor<'de> for &mut Keys<'_, S> {
     fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
         let (mut name, mut type_name, mut early_value, mut expires_at_ms) =
             (None, None::<String>, None, None);
-        let mut seen = [false; 5];
+        let mut seen = [false; 6];
+        self.database = 0;
         while let Some(field) = fields.next_key::<Field>()? {
             match (field, &name, &type_name) {
                 _ if std::mem::replace(&mut seen[field as usize], true) => {
@@ -110,6 +113,12 @@ impl<'de, S: KeySink> Visitor<'de> for &mut Keys<'_, S> {
                     fields.next_value_seed(Value { keys: self, name, type_name })?;
                 }
                 (Field::Value, ..) => early_value = Some(fields.next_value::<Box<RawValue>>()?),
+                (Field::Db, ..) => {
+                    self.database = fields.next_value()?;
+                    if seen[Field::Value as usize] && early_value.is_none() {
+                        self.sink.correct_database(self.database).map_err(Error::custom)?;
+                    }
+                }
                 (Field::ExpiresAtMs, ..) => expires_at_ms = plausible(fields.next_value()?)?,
                 (Field::Export, ..) => match fields.next_value()? {
                     Bound::First => self.open_exports += 1,

@@ -41,9 +41,7 @@ impl KeySink for Echo {
 
 fn echo(input: impl Read) -> Result<String, String> {
     let mut echo = Echo::default();
-    read(input, 0, &mut echo)
-        .map(|()| String::from_utf8(echo.lines).unwrap())
-        .map_err(|error| error.to_string())
+    read(input, &mut echo).map(|()| String::from_utf8(echo.lines).unwrap()).map_err(|error| error.to_string())
 }
 
 const LINES: &str = r#"{"key":"wallet","type":"string","value":"380","expires_at_ms":4102444800000}
@@ -164,6 +162,6 @@ fn groups_are_passed_on_as_they_come_and_may_have_their_fields_in_any_order() {
     );
     [GROUPS, &sorted.to_string()].iter().for_each(|form| assert_eq!(echo(form.as_bytes()).unwrap(), GROUPS));
     let mut sink = Echo::default();
-    read(&GROUPS.as_bytes()[..GROUPS.find(r#"["2-0""#).unwrap()], 0, &mut sink).unwrap_err();
+    read(&GROUPS.as_bytes()[..GROUPS.find(r#"["2-0""#).unwrap()], &mut sink).unwrap_err();
     assert_eq!(sink.elements.len(), 5);
 }

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use serde::{Deserialize, Serialize};
 use serde_json::to_writer;
-use skein_data::{Blob, StreamCounters, ValueType};
+use skein_data::{Blob, Database, StreamCounters, ValueType};
 use skein_rdb::{Element, GroupPart};
 
 use super::words::{Id, Number, Word, type_name};
@@ -21,6 +21,8 @@ pub(super) enum Bound {
 /// If there is none it writes a space, since no bytes at all are what a failed export leaves.
 pub struct Export<W> {
     out: W,
+    /// That of the keys which are begun next.
+    pub database: Database,
     /// The last of them is not closed yet.
     lines: u64,
     /// What closes the value that is being written, and then each list that is open in it.
@@ -34,7 +36,14 @@ pub struct Export<W> {
 impl<W: Write> Export<W> {
     /// It must be [finished](Self::finish).
     pub fn new(out: W) -> Self {
-        Self { out, lines: 0, closers: Vec::new(), is_first: true, is_in_groups: false }
+        Self {
+            out,
+            database: Database::ZERO,
+            lines: 0,
+            closers: Vec::new(),
+            is_first: true,
+            is_in_groups: false,
+        }
     }
 
     /// Writes a whole key, or nothing if there are no elements.
@@ -91,7 +100,11 @@ impl<W: Write> Export<W> {
     fn begin_key(&mut self, name: &[u8], value_type: ValueType) -> io::Result<()> {
         self.close_line((self.lines == 1).then_some(Bound::First))?;
         self.lines += 1;
-        self.put(r#"{"key":"#, Word(name.into()))?;
+        write!(self.out, "{{")?;
+        if !self.database.is_zero() {
+            write!(self.out, r#""db":{},"#, self.database)?;
+        }
+        self.put(r#""key":"#, Word(name.into()))?;
         write!(self.out, r#","type":"{}","value":"#, type_name(value_type))?;
         match value_type {
             ValueType::String => self.open("", ""),

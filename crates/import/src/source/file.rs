@@ -50,8 +50,7 @@ fn read_any(input: impl Read, intake: &mut Intake) -> Result<()> {
     } else if start.starts_with(b"VCS") || start.starts_with(b"*") {
         bail!("it is an append-only file, or one that Valkey has compressed as a whole. {AOF_ADVICE}")
     } else {
-        json::read(input, intake.database(), intake)
-            .context("it is not an RDB file, and as JSON lines it fails")
+        json::read(input, intake).context("it is not an RDB file, and as JSON lines it fails")
     }
 }
 

@@ -18,6 +18,7 @@ const MAX_PREFETCHED_BYTES: usize = 32 << 20;
 pub(super) struct Requests<'a> {
     connector: &'a Connector<'a>,
     address: &'a Address,
+    pub database: u64,
     /// `None` after it has failed.
     connection: Option<Connection>,
     /// Only Skein's cursors and data are sure to outlive a connection.
@@ -27,22 +28,31 @@ pub(super) struct Requests<'a> {
     prefetched_bytes: usize,
 }
 
+fn connect(connector: &Connector, address: &Address, database: u64) -> Result<Connection> {
+    let mut connection = connector.connect(address)?;
+    if database != 0 {
+        connection.text(Command::new("SELECT").arg(database.to_string()))?;
+    }
+    Ok(connection)
+}
+
 impl<'a> Requests<'a> {
     pub fn new(
         connector: &'a Connector,
         address: &'a Address,
-        connection: Connection,
+        database: u64,
         may_reconnect: bool,
-    ) -> Self {
-        let connection = Some(connection);
-        Self {
+    ) -> Result<Self> {
+        let connection = Some(connect(connector, address, database)?);
+        Ok(Self {
             connector,
             address,
+            database,
             connection,
             may_reconnect,
             prefetched: HashMap::new(),
             prefetched_bytes: 0,
-        }
+        })
     }
 
     /// The reply that was fetched ahead, or else a new one.
@@ -111,8 +121,10 @@ impl<'a> Requests<'a> {
 
     /// Connects if need be, and keeps the connection only if `talk` succeeds.
     fn exchange<T>(&mut self, talk: impl FnOnce(&mut Self, &mut Connection) -> io::Result<T>) -> Result<T> {
-        let mut connection =
-            self.connection.take().map_or_else(|| self.connector.connect(self.address), Ok)?;
+        let mut connection = self
+            .connection
+            .take()
+            .map_or_else(|| connect(self.connector, self.address, self.database), Ok)?;
         let result = talk(self, &mut connection)?;
         self.connection = Some(connection);
         Ok(result)

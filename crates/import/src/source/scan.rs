@@ -1,6 +1,6 @@
 //! Reads a server with ordinary commands: `SCAN` for the keys, and each value a page at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
 
@@ -8,10 +8,10 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use skein_client::{Command, Reply};
 use skein_data::limits::MAX_VALUE_BYTES;
-use skein_data::{Blob, StreamId, ValueType, slot_of};
+use skein_data::{Blob, Database, StreamId, ValueType, slot_of};
 use skein_rdb::{Element, GroupPart, KeySink, Unsupported, ValueSink};
 
-use super::connection::{Connector, info_field};
+use super::connection::{Connection, Connector, info_field};
 use super::requests::Requests;
 use super::url::Address;
 use crate::group_replies::{
@@ -46,17 +46,41 @@ pub(super) fn read(
 ) -> Result<()> {
     let mut connection = connector.connect(address)?;
     let info = connection.text(Command::new("INFO"))?;
-    if intake.database() != 0 {
-        connection.text(Command::new("SELECT").arg(intake.database().to_string()))?;
-    }
+    let mut databases = BTreeSet::from([intake.options.database.map_or(0, |(taken, _)| taken)]);
     for (number, keys) in info.lines().filter_map(database_size) {
         intake.pass_over_database(number, keys);
+        databases.insert(number);
     }
-    let mut server = Requests::new(connector, address, connection, is_skein(&info));
+    // Skein's counts may be late, and leave out a shard that does not answer.
+    if is_skein(&info) && has_databases(&mut connection)? {
+        databases.extend(0..Database::COUNT as u64);
+    }
+    databases.retain(|&number| intake.options.target_of(number).is_some());
+    let read = |database| {
+        let server = Requests::new(connector, address, database, is_skein(&info))?;
+        read_database(server, (address, &info), allows_changes, intake)
+    };
+    databases.into_iter().try_for_each(read)
+}
+
+fn has_databases(skein: &mut Connection) -> Result<bool> {
+    match skein.call(&Command::new("SELECT").integer(1))? {
+        refusal if refusal.is_refusal() => Err(unexpected(refusal)),
+        reply => Ok(!matches!(reply, Reply::Error(_))),
+    }
+}
+
+fn read_database(
+    mut server: Requests,
+    (address, info): (&Address, &str),
+    allows_changes: bool,
+    intake: &mut Intake,
+) -> Result<()> {
     if matches!(server.call(Command::new("FUNCTION").arg("LIST"))?, Reply::Array(all) if !all.is_empty()) {
         intake.unsupported_beside_keys(Unsupported::Functions("see FUNCTION LIST".into()));
     }
-    let mut share = if is_skein(&info) { possible_share(&mut server, address)? } else { None };
+    let mut share =
+        if is_skein(info) && server.database == 0 { possible_share(&mut server, address)? } else { None };
     let mut scan = Scan {
         has_deadlines: server.knows("PEXPIRETIME")?,
         has_field_deadlines: server.knows("HPEXPIRETIME")?,
@@ -172,7 +196,7 @@ impl Scan<'_, '_> {
     }
 
     fn key(&mut self, key: &[u8], deadline_ms: Option<i64>) -> Result<()> {
-        self.intake.begin_key(self.intake.database(), key)?;
+        self.intake.begin_key(self.server.database, key)?;
         match value_type(self.server.call(Command::new("TYPE").arg(key))?)? {
             None => {}
             Some(Ok(ValueType::String)) => self.string(key)?,

@@ -4,8 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use skein_data::limits::{ELEMENT_OVERHEAD_BYTES, MAX_COST_BYTES};
-use skein_data::{Blob, ValueType};
+use skein_data::{Blob, Database, ValueType};
 use skein_rdb::Element;
+
+use crate::report::quoted;
 
 /// A piece or a batch of keys is full at this *weight*: its bytes, and an allowance for the records that it changes.
 ///
@@ -21,6 +23,8 @@ pub(crate) fn weight_of_listing(group: &[u8]) -> usize {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Entry {
+    /// The number of its database in the cluster.
+    database: u8,
     pub name: Blob,
     pub expires_at_ms: Option<i64>,
     /// The number of elements, which is at least 1.
@@ -36,6 +40,27 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    pub fn new(name: &[u8]) -> Self {
+        Self { name: name.into(), ..Self::default() }
+    }
+
+    pub fn database(&self) -> Database {
+        Database::new(self.database).expect("it was set from a database")
+    }
+
+    pub fn set_database(&mut self, database: Database) {
+        self.database = database.number();
+    }
+
+    /// Its name, short and safe to print.
+    pub fn quoted(&self) -> String {
+        if self.database == 0 {
+            quoted(&self.name)
+        } else {
+            format!("{} in database {}", quoted(&self.name), self.database)
+        }
+    }
+
     pub fn value_type(&self) -> ValueType {
         self.last_piece[0].value_type()
     }

@@ -13,7 +13,7 @@ use super::groups::{Groups, Record};
 use super::spool::Spool;
 use crate::options::{Options, Skip};
 use crate::progress::{Progress, Stage};
-use crate::report::{Summary, Tally, quoted};
+use crate::report::{Summary, Tally};
 use crate::time::{Clock, is_same_deadline};
 
 /// The kind of the error for a collection that has a member or a field twice, or a stream whose ids are out of order.
@@ -39,7 +39,7 @@ pub(crate) struct Intake<'a> {
 #[derive(Default)]
 struct OpenKey {
     entry: Entry,
-    /// Set unless it is in the database that is imported.
+    /// Set unless it is in a database that is imported.
     other_database: Option<u64>,
     unsupported: Option<Unsupported>,
     has_consumer_groups: bool,
@@ -97,14 +97,9 @@ impl<'a> Intake<'a> {
         self.progress.begin(stage, total);
     }
 
-    /// The number of the database that is imported.
-    pub fn database(&self) -> u64 {
-        self.options.database.unwrap_or(0)
-    }
-
     /// Notes a database whose keys the source does not go through.
     pub fn pass_over_database(&mut self, number: u64, keys: u64) {
-        if number != self.database() && keys > 0 && self.stage != Stage::Rereading {
+        if self.options.target_of(number).is_none() && keys > 0 && self.stage != Stage::Rereading {
             self.summary.other_databases.entry(number).or_default().count += keys;
         }
     }
@@ -141,7 +136,10 @@ impl<'a> Intake<'a> {
                 _ => return copies[..spooled].iter().skip(1).try_for_each(|copy| spool.remove(copy.1[0])),
             };
             match if spooled > 0 { spool.entries_from(offset)?.next() } else { None } {
-                Some(entry) => tally.add(&entry?.name),
+                Some(entry) => {
+                    let entry = entry?;
+                    tally.add(|| entry.quoted())
+                }
                 None => tally.count += 1,
             }
             Ok(())
@@ -203,7 +201,10 @@ impl<'a> Intake<'a> {
         })?;
         if are_distinct {
             let offset = if self.stage == Stage::Rereading { REREAD } else { self.spool.add_entry(entry)? };
-            self.keys.add(&entry.name, [offset, *digest, entry.expires_at_ms.unwrap_or(0) as u64])?;
+            self.keys.add(
+                &[&[entry.database().number()], &entry.name[..]].concat(),
+                [offset, *digest, entry.expires_at_ms.unwrap_or(0) as u64],
+            )?;
         }
         Ok(are_distinct)
     }
@@ -231,7 +232,7 @@ impl ValueSink for Intake<'_> {
         if self.key.other_database.is_some() || self.key.unsupported.is_some() {
             return Ok(());
         } else if !self.key.stream.admits(&element) {
-            let name = quoted(&self.key.entry.name);
+            let name = self.key.entry.quoted();
             let text = format!(
                 "the stream {name} needs ascending ids, a value for each name, counters that fit, and \
                  no group, consumer or pending id twice"
@@ -252,12 +253,21 @@ impl KeySink for Intake<'_> {
     fn begin_key(&mut self, database: u64, name: &[u8]) -> io::Result<()> {
         self.members.clear();
         self.key = OpenKey {
-            entry: Entry { name: name.into(), ..Entry::default() },
-            other_database: (database != self.database()).then_some(database),
+            entry: Entry::new(name),
             unsupported: (name.len() > MAX_KEY_BYTES).then_some(Unsupported::KeyTooLarge),
             stream: StreamCheck::ignoring_repeats(),
             ..OpenKey::default()
         };
+        self.correct_database(database)
+    }
+
+    fn correct_database(&mut self, database: u64) -> io::Result<()> {
+        let target = self.options.target_of(database);
+        if self.key.other_database.is_some() && target.is_some() {
+            return Err(io::Error::other(r#"with --db, a key's "db" must come before its "value""#));
+        }
+        self.key.entry.set_database(target.unwrap_or_default());
+        self.key.other_database = target.is_none().then_some(database);
         Ok(())
     }
 
@@ -269,22 +279,23 @@ impl KeySink for Intake<'_> {
         if self.clock.has_passed(expires_at_ms) {
             summary.expired += u64::from(other_database.is_none());
         } else if let Some(number) = *other_database {
-            summary.other_databases.entry(number).or_default().add(&entry.name);
+            summary.other_databases.entry(number).or_default().add(|| entry.quoted());
         } else if let Some(what) = unsupported.take() {
-            summary.unsupported.entry(what).or_default().add(&entry.name);
+            summary.unsupported.entry(what).or_default().add(|| entry.quoted());
         } else if entry.count == 0 {
-            summary.empty.add(&entry.name);
+            summary.empty.add(|| entry.quoted());
         } else {
+            summary.databases.insert(entry.database());
             match *has_consumer_groups {
                 true if self.options.skip.contains(&Skip::ConsumerGroups) => {
-                    summary.skipped_groups.add(&entry.name)
+                    summary.skipped_groups.add(|| entry.quoted())
                 }
                 has_groups => summary.has_groups |= has_groups,
             }
             if !self.add_key().map_err(|error| in_temp_dir(self.options, error))? {
                 let what =
                     if self.key.has_consumer_groups { "consumer or pending id" } else { "member or field" };
-                let text = format!("the key {} has the same {what} twice", quoted(&self.key.entry.name));
+                let text = format!("the key {} has the same {what} twice", self.key.entry.quoted());
                 return Err(io::Error::new(BROKEN_VALUE, text));
             }
         }

@@ -85,7 +85,9 @@ impl Spool {
                 file.read_exact(&mut bytes)?;
                 offset += (HEADER_BYTES + bytes.len()) as u64;
                 if is_removed == 0 {
-                    return Ok(Some(Entry { offset: start, ..decode(&bytes)? }));
+                    let mut entry: Entry = decode(&bytes)?;
+                    entry.offset = start;
+                    return Ok(Some(entry));
                 }
             }
             Ok(None)

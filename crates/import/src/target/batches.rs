@@ -1,5 +1,6 @@
-//! Gathers small keys into batches of one shard each, so that no transaction spans shards.
+//! Gathers small keys into batches of one shard and one database each, so that no transaction spans shards.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use skein_client::ClusterMap;
@@ -19,15 +20,15 @@ pub(super) fn batches(
     map: &ClusterMap,
     max_elements: u64,
 ) -> impl Iterator<Item = io::Result<Vec<Entry>>> {
-    let (mut entries, mut open) =
-        (entries.fuse(), Vec::from_iter((0..map.shards()).map(|_| Batch::default())));
+    let (mut entries, mut open) = (entries.fuse(), BTreeMap::<_, Batch>::new());
     std::iter::from_fn(move || {
         for entry in entries.by_ref() {
             let entry = match entry {
                 Ok(small) if !small.is_large() => small,
                 other => return Some(other.map(|large| vec![large])),
             };
-            let batch = &mut open[usize::from(map.shard_of(&entry.name))];
+            let shard = entry.database().is_zero().then(|| map.shard_of(&entry.name));
+            let batch = open.entry((entry.database(), shard)).or_default();
             batch.weight += entry.weight();
             batch.elements += entry.count;
             batch.entries.push(entry);
@@ -35,6 +36,6 @@ pub(super) fn batches(
                 return Some(Ok(std::mem::take(batch).entries));
             }
         }
-        open.iter_mut().find(|batch| batch.elements > 0).map(|batch| Ok(std::mem::take(batch).entries))
+        open.values_mut().find(|batch| batch.elements > 0).map(|batch| Ok(std::mem::take(batch).entries))
     })
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use skein_client::{Client, ClusterMap, Command, Error, Outcome, Reply, Transaction};
+use skein_client::{Client, ClusterMap, Command, Database, Error, Outcome, Reply, Transaction};
 
 use crate::replies::strings;
 use crate::time::Clock;
@@ -28,6 +28,16 @@ impl Cluster {
     pub async fn check_groups(&self) -> Result<()> {
         let help = self.read(Command::new("XGROUP").arg("HELP")).await;
         help.map(drop).context("the source has consumer groups, which --skip consumer-groups would leave out")
+    }
+
+    /// The same before it has numbered databases.
+    pub async fn check_database(&self, database: Database) -> Result<()> {
+        let read = self.in_database(database).read(Command::new("EXISTS").key("")).await;
+        read.map(drop).with_context(|| format!("the source has keys for database {database}"))
+    }
+
+    pub(super) fn in_database(&self, database: Database) -> Self {
+        Self { client: self.client.with_database(database), ..*self }
     }
 
     pub(super) fn map(&self) -> &ClusterMap {

@@ -15,7 +15,7 @@ use super::pace::Pace;
 use super::writes;
 use crate::options::{Existing, Options};
 use crate::progress::{Progress, Stage};
-use crate::report::{Summary, quoted};
+use crate::report::Summary;
 use crate::staging::{Entry, Spool};
 
 /// Enough to keep a leader busy while its last batch is being saved.
@@ -75,7 +75,7 @@ impl<'a> Loader<'a> {
 
     pub async fn write_all(self) -> Result<Summary> {
         let write = async |mut batch: Vec<Entry>| {
-            let first = quoted(&batch[0].name);
+            let first = batch[0].quoted();
             match batch[0].is_large() {
                 true => {
                     self.write_large(batch.remove(0)).await.with_context(|| format!("cannot write {first}"))
@@ -107,13 +107,14 @@ impl<'a> Loader<'a> {
 
     /// Looks at the keys in the cluster. Returns those that are still to be written, and removes the others from the spool.
     async fn unsettled(&self, batch: Vec<Entry>) -> Result<Vec<(Entry, Option<Checkpoint>)>> {
+        let cluster = &self.cluster.in_database(batch[0].database());
         let exists = batch.iter().map(|entry| &entry.name).fold(Command::new("EXISTS"), Command::key);
-        match self.cluster.read(exists).await {
+        match cluster.read(exists).await {
             Ok(Reply::Integer(0)) => return Ok(batch.into_iter().map(|entry| (entry, None)).collect()),
             Err(error) if !error.downcast_ref().is_some_and(shows_other_value) => return Err(error),
             _ => {}
         }
-        let comparer = &Comparer { cluster: &self.cluster, spool: &self.spool, pace: &self.reads };
+        let comparer = &Comparer { cluster, spool: &self.spool, pace: &self.reads };
         let settle = |entry| async move {
             let found = comparer.compare(&entry).await?;
             self.settle(entry, found)
@@ -131,9 +132,9 @@ impl<'a> Loader<'a> {
             Found::Unfinished(checkpoint) => return Ok(Some((entry, Some(checkpoint)))),
             Found::Absent => return Ok(Some((entry, None))),
             _ if self.replaces() => return Ok(Some((entry, None))),
-            Found::Different => summary.different.add(&entry.name),
-            Found::Unreadable => summary.unreadable.add(&entry.name),
-            Found::Abandoned => summary.abandoned.add(&entry.name),
+            Found::Different => summary.different.add(|| entry.quoted()),
+            Found::Unreadable => summary.unreadable.add(|| entry.quoted()),
+            Found::Abandoned => summary.abandoned.add(|| entry.quoted()),
         }
         self.settled_elements.update(|elements| elements + entry.count);
         self.spool.remove(entry.offset)?;
@@ -142,15 +143,14 @@ impl<'a> Loader<'a> {
 
     /// Writes the keys in one transaction.
     async fn write_small(&self, mut batch: Vec<Entry>) -> Result<()> {
-        let elements = elements_in(&batch);
+        let (elements, cluster) = (elements_in(&batch), self.cluster.in_database(batch[0].database()));
         self.writes.admit(batch.iter().flat_map(|entry| &entry.last_piece)).await;
         for _ in 0..MAX_ATTEMPTS {
             let expired =
                 batch.extract_if(.., |entry| self.cluster.clock.has_passed(entry.expires_at_ms)).count();
             self.summary.borrow_mut().expired += expired as u64;
             let create = |all, entry: &Entry| writes::create(all, entry, &entry.last_piece, self.replaces());
-            if batch.is_empty() || self.cluster.commit(&batch.iter().fold(Transaction::new(), create)).await?
-            {
+            if batch.is_empty() || cluster.commit(&batch.iter().fold(Transaction::new(), create)).await? {
                 self.summary.borrow_mut().written += batch.len() as u64;
                 self.progress.advance(elements);
                 return Ok(());
@@ -198,7 +198,7 @@ impl<'a> Loader<'a> {
                 false => Command::new("DEL").key(&marker),
             });
             self.writes.admit(&piece).await;
-            if !self.cluster.commit(&transaction).await? {
+            if !self.cluster.in_database(entry.database()).commit(&transaction).await? {
                 return Ok(false);
             }
             let more = (entry.count * count as u64 / order.len() as u64).saturating_sub(*shown);

@@ -60,7 +60,7 @@ impl Job {
             let is_own = || {
                 self.at < part.steps.len()
                     || key.space == Space::All
-                    || cx.settings.slots.shard_of(&key.name) == cx.me.shard
+                    || cx.settings.slots.shard_of(key) == cx.me.shard
             };
             if let Some(question) = Step::question(steps).filter(|_| is_own()) {
                 let room_bytes = MAX_TRANSACTION_BYTES.saturating_sub(self.answer_bytes);

@@ -131,7 +131,7 @@ impl Delegate {
     fn postpone(&mut self, job: Job, due: Vec<Due>, cx: &Context) {
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         for due in due {
-            by_shard.entry(cx.settings.slots.shard_of(&due.name)).or_default().push(due);
+            by_shard.entry(cx.settings.slots.shard_of(&due.key)).or_default().push(due);
         }
         self.postponements += 1;
         let postponed = Postponed { job, unsent: by_shard.into_values().collect(), awaited: 0 };

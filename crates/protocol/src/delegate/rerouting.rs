@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use skein_data::{Answer, KeySource, Part, SlotRange, Transaction};
+use skein_data::{Answer, Database, KeySource, Part, SlotRange, Transaction};
 
 use super::continuations::Requester;
 use super::{Delegate, Job};
@@ -67,7 +67,8 @@ impl Delegate {
             }
             _ => {}
         }
-        let misses_shards = job.parts[0].1.flushes() && job.parts.len() != cx.settings.slots.active().count();
+        let misses_shards = job.parts[0].1.flushed().contains(Database::ZERO)
+            && job.parts.len() != cx.settings.slots.active().count();
         if !misses_shards && job.parts.iter().all(|(shard, part)| part.is_for(*shard, &cx.settings.slots)) {
             job.misses = job.misses.saturating_add(1);
             job.not_before_us =

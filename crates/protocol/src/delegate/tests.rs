@@ -382,7 +382,7 @@ fn a_read_that_meets_a_key_in_doubt_does_not_stop_the_adds_to_it() {
 /// Postpones a read of all shards, because its keys are due. Returns the attempts that follow.
 fn postpone_for_expiry(rig: &mut Rig) -> (Ticket, Vec<TxnId>) {
     let read = request("due", Op::Get, &[0, 1, 2]);
-    let due = read.parts.iter().map(|(_, part)| Due { deadline_ms: 1, name: part.steps[0].key.name.clone() });
+    let due = read.parts.iter().map(|(_, part)| Due { deadline_ms: 1, key: part.steps[0].key.clone() });
     let answer = Answer::Postponed(Box::new(RetryReason::Due(due.collect())));
     let ticket = rig.submit(read);
     rig.end(ticket, answer);

@@ -81,7 +81,7 @@ impl Waiter {
 }
 
 fn send(turn: &Turn, step: TurnStep, directory: &mut Directory, cx: &mut Context) {
-    let shard = cx.settings.slots.shard_of(&turn.key.name);
+    let shard = cx.settings.slots.shard_of(&turn.key);
     if directory.suspected_us(shard, cx).is_none() {
         cx.send(directory.leader(shard), Request::Turn(turn.key.clone(), turn.request, step));
     }

@@ -76,7 +76,7 @@ impl Delegate {
             self.snapshots_to_renew.insert(sequence, walker.walk.clone());
         }
         let rest = || walker.walk.after(&walker.walked).map(|rest| rest.leg().request());
-        match walker.walked.read_due().or_else(rest) {
+        match walker.walked.read_due(&walker.walk).or_else(rest) {
             Some(rest) => {
                 let next = Job::new(Requester::Walker(walker), Prepared::new(rest, &cx.settings.slots), cx);
                 self.resume(Job { footprint: job.footprint, ..next });

@@ -11,7 +11,7 @@
 //! stood at the time of the last one. A leader confirms this only after its proposal has committed, because until then
 //! the vote that counted may be a successor's.
 
-use skein_data::{Applied, Due, Key, ShardId, View};
+use skein_data::{Applied, Due, ShardId, View};
 
 use super::flow::Objection;
 use super::{Ending, Entry, Env, Open, Owner, Scheduler};
@@ -90,7 +90,7 @@ impl Scheduler {
 
     /// Takes out the due keys at which an expiry could be abandoned, together with that of all the others in its transaction.
     pub fn leave_obstructed(&self, due: &mut Vec<Due>) {
-        let row = |due: &Due| self.overlay.find(&Key::data(due.name.clone()));
+        let row = |due: &Due| self.overlay.find(&due.key);
         if self.conflicts.has_backpressure() {
             due.retain(|due| !row(due).is_some_and(|row| self.conflicts.is_obstructed(row)));
         }

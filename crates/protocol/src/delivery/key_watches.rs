@@ -16,7 +16,7 @@
 use std::collections::BTreeMap;
 
 use skein_data::script::Listing;
-use skein_data::{Blob, Glob, Op, Part, Space, Step, Timestamp, WalkResult, Write};
+use skein_data::{Blob, Database, Glob, Key, Op, Part, Space, Step, Timestamp, WalkResult, Write};
 
 use super::{LockId, Open, Scheduler};
 use crate::TxnId;
@@ -33,8 +33,8 @@ const NAME_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct KeyWatches {
-    /// By the length of the pattern's [prefix](Glob::prefix), and then by the pattern.
-    all: BTreeMap<usize, BTreeMap<Blob, Watch>>,
+    /// By the database, by the length of the pattern's [prefix](Glob::prefix), and then by the pattern.
+    all: BTreeMap<(Database, usize), BTreeMap<Blob, Watch>>,
     bytes: usize,
     until_us: u64,
     /// The first of the deadlines that were too far off or too costly to be noted.
@@ -70,15 +70,18 @@ fn time_ms(cx: &Context) -> u64 {
 impl KeyWatches {
     #[inline]
     pub fn on_proposed(&mut self, part: &Part, proposal: Timestamp, cx: &Context) {
-        for (_, listing) in part.listings() {
+        for (key, listing) in part.listings() {
             let Listing::Watch(pattern) = listing else { continue };
             if self.has_missed_deadline(cx) {
                 self.all.values_mut().flatten().for_each(|(_, watch)| watch.ends.clear());
                 (self.unnoted_ms, self.ends_since, self.ends_bytes) = (None, proposal.counter, 0);
             }
             self.until_us = cx.now_us + KEPT_US;
-            self.all.entry(Glob::prefix(pattern).len()).or_default().entry(pattern.clone()).or_insert_with(
-                || {
+            self.all
+                .entry((key.database, Glob::prefix(pattern).len()))
+                .or_default()
+                .entry(pattern.clone())
+                .or_insert_with(|| {
                     self.bytes += WATCH_BYTES;
                     Watch {
                         began: proposal.counter,
@@ -87,8 +90,7 @@ impl KeyWatches {
                         ends: BTreeMap::new(),
                         confirmed: Timestamp::default(),
                     }
-                },
-            );
+                });
             if self.bytes > MAX_BYTES {
                 self.clear();
             }
@@ -102,7 +104,7 @@ impl KeyWatches {
                 return;
             } else if key.space == Space::Data {
                 let end_ms = record.as_ref().map_or(Some(0), |record| record.deadline_ms);
-                self.on_seen(&key.name, (record.is_some(), end_ms), clock, cx);
+                self.on_seen(key, (record.is_some(), end_ms), clock, cx);
             } else if key.space == Space::All {
                 self.unnoted_ms = Some(0);
             }
@@ -111,7 +113,7 @@ impl KeyWatches {
 
     fn on_seen(
         &mut self,
-        name: &Blob,
+        key: &Key,
         (is_written, mut end_ms): (bool, Option<u64>),
         clock: u64,
         cx: &mut Context,
@@ -121,7 +123,7 @@ impl KeyWatches {
         let mut is_lost = cx.now_us > self.until_us;
         if is_written || end_ms.is_some() {
             cx.count_steps(self.all.len());
-            if !self.note(name, (is_written, end_ms), clock) {
+            if !self.note(key, (is_written, end_ms), clock) {
                 (is_lost, unnoted_ms) = (is_lost || is_written, end_ms);
             }
         }
@@ -136,11 +138,19 @@ impl KeyWatches {
     }
 
     /// Visits the watches whose patterns match `name`. Returns false if that would take too long.
-    fn visit_matching(&mut self, name: &Blob, mut visit: impl FnMut(&mut Watch)) -> bool {
-        let mut concerned = self.all.range_mut(..=name.len()).flat_map(|(&length, watches)| {
-            let prefix = &name[..length];
-            watches.range_mut(Blob::new(prefix)..).take_while(move |(pattern, _)| pattern.starts_with(prefix))
-        });
+    fn visit_matching(
+        &mut self,
+        Key { database, name, .. }: &Key,
+        mut visit: impl FnMut(&mut Watch),
+    ) -> bool {
+        let mut concerned = self.all.range_mut((*database, 0)..=(*database, name.len())).flat_map(
+            |(&(_, length), watches)| {
+                let prefix = &name[..length];
+                watches
+                    .range_mut(Blob::new(prefix)..)
+                    .take_while(move |(pattern, _)| pattern.starts_with(prefix))
+            },
+        );
         for (pattern, watch) in concerned.by_ref().take(MAX_MATCHED_BYTES / (NAME_BYTES + name.len())) {
             self.bytes += if watch.glob.is_none() { size_of::<Glob>() } else { 0 };
             if watch.glob.get_or_insert_with(|| Glob::new(pattern).into()).matches(name) {
@@ -151,9 +161,14 @@ impl KeyWatches {
     }
 
     /// Returns false if that would take too long.
-    fn note(&mut self, name: &Blob, (is_written, end_ms): (bool, Option<u64>), clock: u64) -> bool {
+    fn note(
+        &mut self,
+        key @ Key { name, .. }: &Key,
+        (is_written, end_ms): (bool, Option<u64>),
+        clock: u64,
+    ) -> bool {
         let (mut new_names, mut new_ends) = (0, 0);
-        let is_complete = self.visit_matching(name, |watch| {
+        let is_complete = self.visit_matching(key, |watch| {
             new_names += usize::from(is_written && watch.written.insert(name.clone(), clock).is_none());
             new_ends += usize::from(
                 end_ms.is_some_and(|at_ms| watch.ends.insert((at_ms, name.clone()), clock).is_none()),
@@ -165,9 +180,10 @@ impl KeyWatches {
     }
 
     /// Whether what has been delivered since a check's search began leaves it true.
-    fn vouches_for(&self, listing: &Listing, cx: &Context) -> bool {
+    fn vouches_for(&self, database: Database, listing: &Listing, cx: &Context) -> bool {
         let Some((pattern, since, names)) = listing.checked() else { return true };
-        let watch = self.all.get(&Glob::prefix(pattern).len()).and_then(|watches| watches.get(pattern));
+        let watch =
+            self.all.get(&(database, Glob::prefix(pattern).len())).and_then(|watches| watches.get(pattern));
         let Some(watch) = watch.filter(|watch| watch.began <= *since) else { return false };
         let may_have_come =
             watch.written.iter().any(|(name, clock)| clock >= since && !is_among(names, name));
@@ -182,8 +198,13 @@ impl KeyWatches {
 
     fn on_confirmed(&mut self, part: &Part, timestamp: Timestamp) {
         self.confirmed = self.confirmed.max(timestamp);
-        for (pattern, ..) in part.listings().filter_map(|(_, listing)| listing.checked()) {
-            let watch = self.all.get_mut(&Glob::prefix(pattern).len()).and_then(|it| it.get_mut(pattern));
+        for (key, (pattern, ..)) in
+            part.listings().filter_map(|(key, listing)| Some((key, listing.checked()?)))
+        {
+            let watch = self
+                .all
+                .get_mut(&(key.database, Glob::prefix(pattern).len()))
+                .and_then(|it| it.get_mut(pattern));
             watch.into_iter().for_each(|watch| watch.confirmed = watch.confirmed.max(timestamp));
         }
     }
@@ -194,7 +215,7 @@ impl KeyWatches {
         self.confirmed > floor
             && data_writes(part).any(|step| {
                 let mut latest = self.confirmed_of_dropped;
-                !self.visit_matching(&step.key.name, |watch| latest = latest.max(watch.confirmed))
+                !self.visit_matching(&step.key, |watch| latest = latest.max(watch.confirmed))
                     || latest > floor
             })
     }
@@ -206,11 +227,17 @@ impl KeyWatches {
 
 impl Scheduler {
     /// Takes the deadlines that a leg of a walk has found.
-    pub fn watch_deadlines(&mut self, leg: &WalkResult, deadlines_ms: &[(usize, u64)], cx: &mut Context) {
+    pub fn watch_deadlines(
+        &mut self,
+        database: Database,
+        leg: &WalkResult,
+        deadlines_ms: &[(usize, u64)],
+        cx: &mut Context,
+    ) {
         for &(at, deadline_ms) in deadlines_ms {
             if !self.key_watches.all.is_empty() {
                 self.key_watches.on_seen(
-                    &leg.keys[at].0,
+                    &database.key(leg.keys[at].0.clone()),
                     (false, Some(deadline_ms)),
                     self.leader.clock(),
                     cx,
@@ -236,10 +263,10 @@ impl Scheduler {
         });
         let (rivals, mut spoilers) = (Undelivered::new(rivals.map(|(_, open)| open)), Vec::new());
         let holds = part.listings().all(|(key, listing)| {
-            spoilers.extend(rivals.spoilers(listing));
+            spoilers.extend(rivals.spoilers(key.database, listing));
             let misses_shards =
                 key.space == Space::All && slots.ownership.has_shards_beyond(&proposed.destinations);
-            spoilers.is_empty() && !misses_shards && key_watches.vouches_for(listing, cx)
+            spoilers.is_empty() && !misses_shards && key_watches.vouches_for(key.database, listing, cx)
         });
         spoilers.into_iter().for_each(|lock| conflicts.note_spoiled_list(lock));
         if let Some(place) = place.filter(|_| holds) {
@@ -252,8 +279,8 @@ impl Scheduler {
 /// What some open transactions may do to the set of names, and their locks.
 #[derive(Default)]
 struct Undelivered<'a> {
-    created: BTreeMap<&'a [u8], LockId>,
-    endangered: BTreeMap<&'a [u8], LockId>,
+    created: BTreeMap<(Database, &'a [u8]), LockId>,
+    endangered: BTreeMap<(Database, &'a [u8]), LockId>,
     flush: Option<LockId>,
 }
 
@@ -263,9 +290,9 @@ impl<'a> Undelivered<'a> {
         for Open { part, lock, .. } in all {
             found.flush = found.flush.or(part.flushes().then_some(*lock));
             for Step { key, op, .. } in data_writes(part) {
-                found.created.extend(op.may_create().then_some((&key.name[..], *lock)));
+                found.created.extend(op.may_create().then_some(((key.database, &key.name[..]), *lock)));
                 if !matches!(op, Op::Set(_) | Op::Append(_) | Op::Increment(_) | Op::Add(_)) {
-                    found.endangered.insert(&key.name, *lock);
+                    found.endangered.insert((key.database, &key.name), *lock);
                 }
             }
         }
@@ -273,14 +300,22 @@ impl<'a> Undelivered<'a> {
     }
 
     /// For each way in which they may make a check false, the lock of one that does so.
-    fn spoilers(&self, listing: &Listing) -> Vec<LockId> {
+    fn spoilers(&self, database: Database, listing: &Listing) -> Vec<LockId> {
         let Some((pattern, _, names)) = listing.checked() else { return Vec::new() };
         let (glob, prefix) = (Glob::new(pattern), Glob::prefix(pattern));
-        let created = self.created.range(prefix..).take_while(|(name, _)| name.starts_with(prefix));
-        let unlisted = created.filter(|(name, _)| glob.matches(name) && !is_among(names, name));
+        let created = self
+            .created
+            .range((database, prefix)..)
+            .take_while(|((it, name), _)| *it == database && name.starts_with(prefix));
+        let unlisted = created.filter(|((_, name), _)| glob.matches(name) && !is_among(names, name));
         let mut locks = Vec::from_iter(unlisted.map(|(_, lock)| *lock));
         if matches!(listing, Listing::CheckBoth { .. }) {
-            locks.extend(names.iter().filter_map(|name| self.endangered.get(&name[..])).chain(&self.flush));
+            locks.extend(
+                names
+                    .iter()
+                    .filter_map(|name| self.endangered.get(&(database, &name[..])))
+                    .chain(&self.flush),
+            );
         }
         locks
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use skein_data::{
-    Blob, CollectionOp, Key, Op, Output, Part, Step, StreamId, StreamOp, Timestamp, Verdict, View, run_within,
+    CollectionOp, Key, Op, Output, Part, Step, StreamId, StreamOp, Timestamp, Verdict, View, run_within,
 };
 
 use super::Scheduler;
@@ -24,7 +24,7 @@ const RESULT_BYTES: usize = 256;
 const ALLOWANCE_BYTES: u64 = 4 << 20;
 
 /// A stream, the id after which entries are wanted, and the number of the last waiter who wants those.
-type Wanted = (Blob, StreamId, u64);
+type Wanted = (Key, StreamId, u64);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct MissedEntries {
@@ -59,7 +59,7 @@ impl MissedEntries {
     pub fn answer(&self, read: &Part, cx: &Context) -> Option<(Verdict, Index)> {
         let Step { key, op: Op::Missed(missed), .. } = read.steps.last()? else { return None };
         let since_us = cx.monotonic_us.saturating_sub(missed.within_us - missed.within_us / DRIFT);
-        let [first, last] = [0, u64::MAX].map(|waiter| (key.name.clone(), missed.awaited, waiter));
+        let [first, last] = [0, u64::MAX].map(|waiter| (key.clone(), missed.awaited, waiter));
         let fits = |it: &&Found| it.read_us > since_us && (it.is_whole || missed.after == missed.awaited);
         let found = self.results.range(first..=last).map(|(_, found)| found).find(fits)?;
         let entries = found.entries.items().iter().take(missed.limit as usize).cloned().collect();
@@ -89,15 +89,15 @@ impl Scheduler {
         }
         let mut left_bytes = ALLOWANCE_BYTES;
         let flushed = part.flushes().then(|| self.awaited.keys().filter(|key| self.owes_entries(key)));
-        let flushed = Vec::from_iter(flushed.into_iter().flatten().cloned().map(Key::data));
+        let flushed = Vec::from_iter(flushed.into_iter().flatten().cloned());
         let steps = part.steps.iter().filter(|step| may_remove_entries(&step.op));
         for key in steps.map(|step| &step.key).chain(&flushed) {
             let mut below = StreamId::MAX;
-            while let Some((after, waiter)) = self.awaited.last_reader(&key.name, below)
+            while let Some((after, waiter)) = self.awaited.last_reader(key, below)
                 && left_bytes > 0
                 && !self.conflicts.delays_reads(self.overlay.find(key))
             {
-                let cost_bytes = self.read_for((key.name.clone(), after, waiter), left_bytes, store, cx);
+                let cost_bytes = self.read_for((key.clone(), after, waiter), left_bytes, store, cx);
                 (left_bytes, below) = (left_bytes.saturating_sub(cost_bytes + RESULT_BYTES as u64), after);
             }
         }
@@ -109,7 +109,7 @@ impl Scheduler {
         if self.missed_entries.results.contains_key(&wanted) {
             return 0;
         }
-        let step = |op: StreamOp| Step { position: 0, key: Key::data(wanted.0.clone()), op: op.into() };
+        let step = |op: StreamOp| Step { position: 0, key: wanted.0.clone(), op: op.into() };
         let steps = [StreamOp::after(wanted.1, u64::MAX), StreamOp::Length].map(step).into();
         let (read, window) = (Part { steps, ..Part::default() }, self.timekeeper.window(cx));
         let (budget, view) = (cx.settings.limits.budget(allowance), self.overlay.over(store));

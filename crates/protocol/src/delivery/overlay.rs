@@ -21,7 +21,7 @@ use std::ops::RangeInclusive;
 use foldhash::fast::FixedState;
 
 use skein_data::limits::CHEAP_COST_BYTES;
-use skein_data::{Key, Misses, Part, Record, Space, Value, View, Warm, Write};
+use skein_data::{Databases, Key, Misses, Part, Record, Value, View, Warm, Write};
 use smallvec::SmallVec;
 
 use super::dense_slab::DenseSlab;
@@ -42,8 +42,8 @@ pub(super) struct Overlay {
     hasher: FixedState,
     /// The rows written by each block that the store has yet to apply.
     written: VecDeque<(Index, RowId)>,
-    /// The block of a flush that the store has yet to apply. Until it has, all that is left of the data is here.
-    flushed: Option<Index>,
+    /// The flushes that the store has yet to apply, with their blocks, in order. Until it has, all that is left of those databases is here.
+    flushed: Vec<(Databases, Index)>,
     /// The block of the last tentative flush, on which every key's value depends.
     all_rest_on: Index,
     /// How much of the log the store was last said to have applied.
@@ -101,7 +101,7 @@ impl Overlay {
             by_key: RowIndex::new(),
             hasher: FixedState::with_seed(seed),
             written: VecDeque::new(),
-            flushed: None,
+            flushed: Vec::new(),
             all_rest_on: 0,
             applied: start,
             complete_after: start,
@@ -243,14 +243,15 @@ impl Overlay {
 
     /// Whether a flush has removed what the store has under `key`.
     fn hides(&self, key: &Key) -> bool {
-        self.flushed.is_some() && key.space.is_flushed()
+        self.flushed.iter().any(|(flushed, _)| flushed.empties(key.section()))
     }
 
     /// Adds the writes of a delivery in the block `index`. Tentative writes count only if that block commits.
     pub fn write(&mut self, index: Index, writes: Vec<Write>, is_tentative: bool) {
         assert!(index >= self.last_written(), "writes are delivered in the order of the log");
-        if writes.first().is_some_and(|(key, _)| key.space == Space::All) {
-            self.flush(index);
+        let flushed = Databases::flushed_by(&writes);
+        if !flushed.is_empty() {
+            self.flush(flushed, index);
             if is_tentative {
                 self.all_rest_on = index;
             }
@@ -270,9 +271,10 @@ impl Overlay {
         }
     }
 
-    fn flush(&mut self, index: Index) {
-        self.flushed = Some(index);
-        for row in self.rows.iter_mut().filter(|row| row.key.space.is_flushed()) {
+    fn flush(&mut self, flushed: Databases, index: Index) {
+        self.flushed.retain(|(earlier, _)| *earlier != flushed);
+        self.flushed.push((flushed, index));
+        for row in self.rows.iter_mut().filter(|row| flushed.empties(row.key.section())) {
             row.record = OnceCell::from(None);
         }
     }
@@ -280,7 +282,7 @@ impl Overlay {
     /// Forgets what it knows of these slots. Their rows have been written straight to the store, which has applied the last in `index`.
     pub fn reload(&mut self, slots: RangeInclusive<u16>, index: Index) {
         self.complete_after = self.complete_after.max(index);
-        self.flushed.take_if(|flushed| *flushed <= index);
+        self.flushed.retain(|(_, flushed)| *flushed > index);
         self.reloads += 1;
         // The record of the last flush may have come along, unless the overlay has a write that the store lacks.
         let flush = (self.last_written() <= index).then(|| Key::all().deletion());
@@ -312,7 +314,7 @@ impl Overlay {
         let needless = latest.unwrap_or(applied).min(applied);
         self.oldest_fetches.rotate_right(1);
         self.oldest_fetches[0] = Index::MAX;
-        self.flushed.take_if(|index| *index <= needless);
+        self.flushed.retain(|(_, index)| *index > needless);
         self.written.iter().take(BATCH).for_each(|&(_, row)| self.warm(row));
         while let Some((index, row)) = self.written.pop_front_if(|(index, _)| *index <= needless) {
             self.warm_written();
@@ -345,7 +347,7 @@ impl Overlay {
             store,
             located: None,
             rests_on: self.all_rest_on.into(),
-            written_in: self.flushed.unwrap_or(0).into(),
+            written_in: self.flushed.last().map_or(0, |(_, index)| *index).into(),
         }
     }
 }

@@ -9,8 +9,8 @@
 use std::sync::Arc;
 
 use skein_data::{
-    Applied, Control, ControlOp, MapChanges, MoveId, Ownership, Part, RestoreStage, ShardId, SlotRange,
-    Timestamp, Verdict, Write,
+    Applied, Control, ControlOp, Database, Databases, MapChanges, MoveId, Ownership, Part, RestoreStage,
+    ShardId, SlotRange, Timestamp, Verdict, Write,
 };
 
 use super::certify::Run;
@@ -92,7 +92,9 @@ impl Slots {
     }
 
     fn misses_shards(&self, part: &PreparedPart, destinations: &[ShardId]) -> bool {
-        part.flushes() && self.ownership.has_shards_beyond(destinations)
+        part.flushes()
+            && part.flushed().contains(Database::ZERO)
+            && self.ownership.has_shards_beyond(destinations)
     }
 
     /// Objects to a part that has just arrived, if its delegate has another list of shards.
@@ -248,9 +250,7 @@ impl Scheduler {
             self.deliver_control(control, decision.timestamp, index, env.cx);
             // The mover's next step may wait for this block to commit.
             env.group.hurry();
-        } else if self.slots.ownership.state().moving.is_some()
-            && writes.first().is_some_and(|(key, _)| key.space == skein_data::Space::All)
-        {
+        } else if self.slots.ownership.is_move_flushed(Databases::flushed_by(writes)) {
             self.slots.ownership.end_move();
         } else {
             self.slots.changes.iter_mut().for_each(|changes| changes.add(index, writes));

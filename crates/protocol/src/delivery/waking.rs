@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 
-use skein_data::{Blob, Key, Map, Offer, Space, StreamId, Value, View, WaiterId, Want, Write, slot_of};
+use skein_data::{Blob, InSlot, Key, Map, Offer, Space, StreamId, Value, View, WaiterId, Want, Write};
 
 use super::Scheduler;
 use super::probing::Probes;
@@ -34,16 +34,16 @@ type Who = (NodeId, WaiterId);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct AwaitedKeys {
-    lines: Map<Blob, Line>,
-    to_look_at: VecDeque<Blob>,
+    lines: Map<Key, Line>,
+    to_look_at: VecDeque<Key>,
     looked_us: u64,
     /// When the patience with each wake-up ends.
-    woken: VecDeque<(u64, Blob, Who)>,
+    woken: VecDeque<(u64, Key, Who)>,
     /// The nodes whose links have closed since they last named a waiter. They get no patience.
     lost: BTreeSet<NodeId>,
     probes: Probes,
     /// The nodes that have not answered a ping, each with the keys at which its waiters are passed over. They keep their places.
-    silent: BTreeMap<NodeId, BTreeSet<Blob>>,
+    silent: BTreeMap<NodeId, BTreeSet<Key>>,
     /// What the lines take.
     bytes: usize,
     /// Those that have found no room, and when they are woken.
@@ -110,8 +110,8 @@ fn places(want: Want) -> Range<(Want, u64)> {
 
 impl Line {
     /// An empty one is about to be removed.
-    fn size_bytes(&self, key: &Blob) -> usize {
-        self.waiters.len().min(1) * (LINE_BYTES + key.len()) + self.waiters.len() * WAITER_BYTES
+    fn size_bytes(&self, key: &Key) -> usize {
+        self.waiters.len().min(1) * (LINE_BYTES + key.name.len()) + self.waiters.len() * WAITER_BYTES
     }
 
     fn remove(&mut self, who: Who) -> Option<Waiter> {
@@ -159,7 +159,7 @@ impl Line {
         [self.asleep.keys().next_back(), self.awake.last()].map(|last| last >= Some(&first))
     }
 
-    fn ask_for_look(&mut self, key: &Blob, to_look_at: &mut VecDeque<Blob>) {
+    fn ask_for_look(&mut self, key: &Key, to_look_at: &mut VecDeque<Key>) {
         if !std::mem::replace(&mut self.needs_look, true) {
             to_look_at.push_back(key.clone());
         }
@@ -250,7 +250,7 @@ impl AwaitedKeys {
         }
     }
 
-    fn pass_over(&mut self, node: NodeId, key: &Blob, cx: &mut Context) {
+    fn pass_over(&mut self, node: NodeId, key: &Key, cx: &mut Context) {
         if self.silent.entry(node).or_default().insert(key.clone())
             && let Some(line) = self.lines.get_mut(key)
         {
@@ -276,7 +276,7 @@ impl AwaitedKeys {
     }
 
     /// The highest id `below` this one after which entries are wanted, and the number of the last waiter who wants those.
-    pub fn last_reader(&self, key: &Blob, below: StreamId) -> Option<(StreamId, u64)> {
+    pub fn last_reader(&self, key: &Key, below: StreamId) -> Option<(StreamId, u64)> {
         let line = self.lines.get(key)?;
         let places = (Want::EntryAfter(StreamId::MIN), 0)..(Want::EntryAfter(below), 0);
         let asleep = line.asleep.range(places.clone()).next_back().map(|(place, _)| place);
@@ -284,7 +284,7 @@ impl AwaitedKeys {
         if let Want::EntryAfter(id) = want { Some((*id, *arrival)) } else { None }
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &Blob> {
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
         self.lines.keys()
     }
 
@@ -307,9 +307,9 @@ impl AwaitedKeys {
             with_groups.for_each(|(key, line)| line.ask_for_look(key, &mut self.to_look_at));
         }
         for (key, _) in writes.iter().filter(|(key, _)| key.space == Space::Data) {
-            if let Some(line) = self.lines.get_mut(&key.name) {
+            if let Some(line) = self.lines.get_mut(key) {
                 line.is_written = true;
-                line.ask_for_look(&key.name, &mut self.to_look_at);
+                line.ask_for_look(key, &mut self.to_look_at);
             }
         }
     }
@@ -317,7 +317,7 @@ impl AwaitedKeys {
     /// Their rows were loaded, and so have passed no [write](Self::on_written).
     pub fn on_arrived(&mut self, slots: &RangeInclusive<u16>, cx: &mut Context) {
         cx.count_steps(self.lines.len());
-        let arrived = self.lines.iter_mut().filter(|(key, _)| slots.contains(&slot_of(key)));
+        let arrived = self.lines.iter_mut().filter(|(key, _)| slots.contains(&key.slot()));
         arrived.for_each(|(key, line)| line.ask_for_look(key, &mut self.to_look_at));
     }
 
@@ -373,12 +373,12 @@ impl AwaitedKeys {
                 continue;
             };
             (line.needs_look, line.is_written) = (false, false);
-            let whole_key = Key::data(key.clone());
-            let found = data.try_get(&whole_key);
+
+            let found = data.try_get(&key);
             let (is_missed, value) = (found.is_none(), found.flatten().map(|record| record.value));
             let mut chosen = line.choose(value.as_ref().and_then(Offer::of));
             chosen.extend(line.choose_in_groups(|group, limit| match &value {
-                Some(Value::Stream(stream)) => stream.undelivered(&whole_key, data, group, limit),
+                Some(Value::Stream(stream)) => stream.undelivered(&key, data, group, limit),
                 _ => None,
             }));
             // The leader does not wait for its disk. Their attempts will.
@@ -407,10 +407,10 @@ impl AwaitedKeys {
 
 impl Scheduler {
     /// Whether a reader of this stream has been woken, or may be about to be, and has not said what came of that.
-    pub(super) fn owes_entries(&self, stream: &Blob) -> bool {
+    pub(super) fn owes_entries(&self, stream: &Key) -> bool {
         self.awaited.lines.get(stream).is_some_and(|line| {
             let [asleep, awake] = line.has_readers();
-            let has_writer = || self.conflicts.delays_reads(self.overlay.find(&Key::data(stream.clone())));
+            let has_writer = || self.conflicts.delays_reads(self.overlay.find(stream));
             awake || (asleep && (line.is_written || has_writer()))
         })
     }
@@ -439,7 +439,7 @@ mod tests {
         let waits = |want: Option<Want>| {
             Vec::from_iter((0..=most).map(|waiter| Wait {
                 waiter,
-                key: waiter.to_string().into(),
+                key: Key::data(waiter.to_string()),
                 want: want.clone(),
             }))
         };

@@ -4,8 +4,8 @@
 //! A timer only ever sends a cancel. It never unseals slots by itself, since their flip may have been decided.
 
 use skein_data::{
-    Answer, Control, ControlOp, Due, Export, Handover, Key, Leftovers, Move, MoveId, Ownership, Rows,
-    RowsBuilder, SlotMap, slot_of,
+    Answer, Control, ControlOp, Due, Export, Handover, InSlot, Key, Leftovers, Move, MoveId, Ownership, Rows,
+    RowsBuilder, SlotMap,
 };
 
 use super::{Errand, Reading, Tools};
@@ -98,9 +98,8 @@ impl Janitor {
     }
 
     pub fn keep_unserved(&mut self, due: &mut Vec<Due>, ownership: &Ownership) {
-        let unserved = due.extract_if(.., |due| ownership.served_from(slot_of(&due.name)).is_none());
-        self.stray =
-            unserved.filter(|due| ownership.is_foreign(slot_of(&due.name)..=slot_of(&due.name))).collect();
+        let unserved = due.extract_if(.., |due| ownership.served_from(due.key.slot()).is_none());
+        self.stray = unserved.filter(|due| ownership.is_foreign(due.key.slot()..=due.key.slot())).collect();
     }
 
     /// `is_pursued` says whether this leader's mover works on a move.
@@ -169,11 +168,11 @@ impl Janitor {
     fn sweep_stray(&mut self, tools: &mut Tools) {
         self.sweeping.poll(tools);
         let Some(due) = self.stray.first().filter(|_| self.sweeping.is_due(tools.env.cx)) else { return };
-        let range = *tools.scheduler.slots.ownership.map().range_of(slot_of(&due.name));
+        let range = *tools.scheduler.slots.ownership.map().range_of(due.key.slot());
         let (mut rows, enough_bytes) = (RowsBuilder::default(), drop_bytes(tools));
         let (mut first, mut last) = (range.last, range.first);
         self.stray.retain(|due| {
-            let slot = slot_of(&due.name);
+            let slot = due.key.slot();
             let is_taken = range.slots().contains(&slot) && rows.bytes() < enough_bytes;
             if is_taken {
                 (first, last) = (first.min(slot), last.max(slot));

@@ -174,7 +174,9 @@ impl Replica {
             return;
         }
         let deadlines_ms = std::mem::take(&mut walked.deadlines_ms);
-        self.scheduler.iter_mut().for_each(|it| it.watch_deadlines(&walked, &deadlines_ms, &mut self.cx));
+        self.scheduler
+            .iter_mut()
+            .for_each(|it| it.watch_deadlines(chunk.walk.database, &walked, &deadlines_ms, &mut self.cx));
         let closing = self.scheduler.as_ref().map_or(u16::MAX, Scheduler::closed_shards);
         let walked = WalkResult { closed_shards: closing.max(self.slot_map().roster().closed()), ..walked };
         let id = chunk.id;

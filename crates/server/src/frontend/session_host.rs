@@ -104,7 +104,7 @@ impl ScriptHost for SessionHost {
     /// Ignores read errors: the replica will hit the same error, and handle it.
     fn stored(&self, key: &Key) -> Option<Option<Record>> {
         let store =
-            Some(&self.store).filter(|_| self.slot_map().shard_of(&key.name) == self.membership.me.shard)?;
+            Some(&self.store).filter(|_| self.slot_map().shard_of(key) == self.membership.me.shard)?;
         store.get_if_cached(key).ok()?.ok()
     }
 }
@@ -180,7 +180,16 @@ impl NodeInfo for SessionHost {
             input_bytes: traffic.input_bytes,
             output_bytes: traffic.output_bytes,
             evicted_clients: traffic.dropped,
-            keys: self.slots.active().filter_map(|shard| Some((shard, self.key_counts.of(shard)?))).collect(),
+            keys: self
+                .slots
+                .active()
+                .flat_map(|shard| {
+                    self.key_counts
+                        .of(shard)
+                        .into_iter()
+                        .map(move |(database, count)| (shard, database, count))
+                })
+                .collect(),
         }
     }
 

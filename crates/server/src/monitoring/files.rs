@@ -23,6 +23,7 @@ const HUNG: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Files {
     pub store_bytes: u64,
+    pub databases: skein_data::Databases,
     /// `None` until the disk has been asked.
     pub free_bytes: Option<u64>,
     pub quarantined: Vec<Quarantined>,
@@ -68,6 +69,7 @@ fn look(reader: &Reader, folder: &DataFolder, quarantine: &Quarantine) -> Files 
     quarantined.iter_mut().for_each(|copy| copy.path = folder.full_path(&copy.path));
     Files {
         store_bytes: reader.disk_bytes(),
+        databases: reader.used_databases(),
         free_bytes: Some(free_bytes(Path::new(DataFolder::HERE))),
         quarantined,
         damaged_tables: reader.damage().len() as u64,

@@ -95,6 +95,7 @@ impl Monitor {
             stuck_count: inspection.stuck_count as u64,
             oldest_stuck_us: inspection.stuck.first().map_or(0, |oldest| oldest.age_us),
             store_bytes: self.files.last.store_bytes,
+            databases: self.files.last.databases,
             disk_free_bytes: self.files.last.free_bytes.unwrap_or(0),
             quarantined: self.files.last.quarantined.clone(),
             damaged_tables: self.files.last.damaged_tables,

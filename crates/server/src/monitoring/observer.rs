@@ -54,6 +54,7 @@ pub(crate) struct MonitorReport {
     pub stuck_count: u64,
     pub oldest_stuck_us: u64,
     pub store_bytes: u64,
+    pub databases: skein_data::Databases,
     pub disk_free_bytes: u64,
     pub quarantined: Vec<Quarantined>,
     pub damaged_tables: u64,
@@ -107,6 +108,7 @@ impl Observer {
         let report = self.report.lock().clone();
         let status = NodeStatus {
             store_bytes: report.store_bytes,
+            databases: report.databases.iter().map(|it| it.number()).collect(),
             disk_free_bytes: report.disk_free_bytes,
             quarantined: report.quarantined.iter().map(|copy| copy.path.display().to_string()).collect(),
             damaged_tables: report.damaged_tables,

@@ -2,13 +2,15 @@
 
 use fastrand::Rng;
 use skein_data::{
-    Due, Key, MapStore, Record, Records, SLOTS, Space, Value, Version, Walk, WalkResult, Write, cursor_at,
+    Database, Due, Key, MapStore, Record, Records, SLOTS, Space, Value, Version, Walk, WalkResult, Write,
+    cursor_at,
 };
 use skein_format::{Ballot, Block, Checkpoint, Position};
 
 use crate::{Direction, Error, Reader};
 
 const KEYS: u64 = 120;
+const DATABASES: [Database; 3] = [Database::ZERO, Database::ALL[1], Database::ALL[15]];
 const OWNER: &[u8] = b"board";
 /// For how many blocks a token is kept.
 const TOKEN_BLOCKS: u64 = 15;
@@ -39,12 +41,14 @@ pub fn writes_in(block: &Block) -> Vec<Write> {
 }
 
 fn key(number: u64) -> Key {
+    // The same names are in three databases.
+    let (database, number) = (DATABASES[(number * 3 / KEYS) as usize], number % (KEYS / 3));
     let name = format!("{{{}}}{number}", number % 7);
     match number % 6 {
-        0 => Key::token(name),
-        1 => Key::element(OWNER, name.as_bytes()),
-        2 => Due { deadline_ms: number, name: name.into() }.entry(),
-        _ => Key::data(name),
+        0 => Space::Token.of(database).key(name),
+        1 if database.is_zero() => Key::element(OWNER, name.as_bytes()),
+        2 => Due { deadline_ms: number, key: database.key(name) }.entry(),
+        _ => database.key(name),
     }
 }
 
@@ -65,7 +69,7 @@ fn with_owner((key, record): Write, rng: &mut Rng) -> impl Iterator<Item = Write
     let owner = (key.space == Space::Deadline).then(|| {
         let (deadline_ms, name) = Due::in_entry(&key.name);
         let deadline_ms = (rng.u8(..4) > 0).then_some(deadline_ms);
-        (Key::data(name), record.clone().map(|record| Record { deadline_ms, ..record }))
+        (key.database.key(name), record.clone().map(|record| Record { deadline_ms, ..record }))
     });
     owner.into_iter().chain([(key, record)])
 }
@@ -74,7 +78,7 @@ fn with_owner((key, record): Write, rng: &mut Rng) -> impl Iterator<Item = Write
 fn is_stale(key: &Key, state: &Records) -> bool {
     key.space == Space::Deadline
         && state.contains_key(key)
-        && state[&Key::data(Due::in_entry(&key.name).1)].deadline_ms.is_none()
+        && state[&Due::of_entry(key.database, &key.name).key].deadline_ms.is_none()
 }
 
 impl History {
@@ -83,7 +87,9 @@ impl History {
         let (most_writes, mut state) = (rng.choice([4, 12, 40]).unwrap(), Records::new());
         for index in 1..=blocks {
             let count = if index == 1 { KEYS } else { rng.u64(..most_writes) };
-            let mut writes = Vec::from_iter((rng.u8(..100) == 0).then(|| (Key::all(), None)));
+            let mut writes = Vec::from_iter(
+                DATABASES.into_iter().filter(|_| rng.u8(..100) == 0).map(|it| (it.all_keys(), None)),
+            );
             writes.extend((0..count).flat_map(|_| with_owner(write(index, rng), rng)));
             let payload = postcard::to_stdvec(&writes).unwrap().into();
             history.blocks.push(Block { ballot: Ballot::default(), payload });
@@ -114,12 +120,14 @@ impl History {
     /// The same for all that is read in order.
     pub fn check_ranges(&self, reader: &Reader, index: u64) -> Result<(), Error> {
         let (state, end) = (&self.states[index as usize], cursor_at(SLOTS));
-        let (whole, mut walked) = (Walk::all(Some(1_000)), WalkResult::default());
-        while walked.next < end {
-            walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, 0)?);
+        for whole in DATABASES.map(|database| Walk { database, ..Walk::all(Some(1_000)) }) {
+            let mut walked = WalkResult::default();
+            while walked.next < end {
+                walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, 0)?);
+            }
+            walked.sort_keys();
+            assert_eq!(walked, state.walk(&whole, end, 0));
         }
-        walked.sort_keys();
-        assert_eq!(walked, state.walk(&whole, end, 0));
         let (found, mut expected) = (reader.due(KEYS, usize::MAX, || ())?, state.due(KEYS));
         expected.retain(|due| found.contains(due) || !is_stale(&due.entry(), state));
         assert_eq!(found, expected);

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use skein_data::{Collection, Due, Key, Record, Space};
+use skein_data::{Collection, Due, Key, Record, Section, Space};
 
 use super::encoding::{self, SortPrefix, TOMBSTONE};
 use super::manifest::Manifest;
@@ -24,14 +24,14 @@ pub(super) struct Compaction {
     pub id: u64,
     /// The ids of the inputs and of the output.
     pub run_ids: Vec<u64>,
-    space: Space,
+    section: Section,
     seed: u64,
     repairs: u64,
     /// From the newest to the oldest.
     inputs: Vec<Run>,
     /// Whether no older run lies beneath the inputs, in which a dropped key could show through.
     reaches_bottom: bool,
-    /// In a dated space, records with an earlier date are dead.
+    /// In a dated section, records with an earlier date are dead.
     floor: u64,
     /// Whether it looks for stale entries of the expiry index. That takes a lookup for each entry.
     pub judges_deadlines: bool,
@@ -43,17 +43,17 @@ pub(super) struct Compaction {
 }
 
 impl Compaction {
-    pub fn new(manifest: &Manifest, space: Space, chosen: Range<usize>) -> Self {
-        let (id, runs) = (fresh_number(), manifest.runs(space));
+    pub fn new(manifest: &Manifest, section: Section, chosen: Range<usize>) -> Self {
+        let (id, runs) = (fresh_number(), manifest.runs(section));
         Self {
             id,
             run_ids: runs[chosen.clone()].iter().map(|run| run.id).chain([id]).collect(),
-            space,
+            section,
             seed: manifest.seed,
             repairs: manifest.repairs,
             reaches_bottom: chosen.end == runs.len(),
             inputs: runs[chosen].to_vec(),
-            floor: manifest.checkpoint.floor(space),
+            floor: manifest.checkpoint.floor(section.space),
             judges_deadlines: true,
             has_judged: false,
             has_erased: false,
@@ -70,7 +70,7 @@ impl Compaction {
             .iter()
             .fold((u64::MAX, 0), |(since, until), run| (since.min(run.since), until.max(run.until)));
         let mut cursor =
-            MergingCursor::new(std::mem::take(&mut self.inputs), self.space, SortPrefix::default())?;
+            MergingCursor::new(std::mem::take(&mut self.inputs), self.section, SortPrefix::default())?;
         let mut output = RunWriter::new(file_manager, self.seed, input_bytes);
         (output.run.since, output.run.until) = written;
         for count in 0.. {
@@ -96,6 +96,7 @@ impl Compaction {
     /// number since, it has written a new one, which lies above the inputs. So is an entry of the expiry index, which is
     /// written anew whenever its key gets that deadline again.
     pub fn is_dead(&mut self, name: &[u8], value: &[u8], store: &Store) -> Result<bool, Error> {
+        let section = self.section;
         let mut find = |key: &Key| {
             if self.owner.as_ref().is_none_or(|(owner, _)| owner != key) {
                 self.owner =
@@ -103,12 +104,12 @@ impl Compaction {
             }
             Ok::<_, Error>(self.owner.as_ref().and_then(|(_, record)| record.clone()))
         };
-        Ok(match self.space {
+        Ok(match self.section.space {
             Space::Token | Space::Deletion => encoding::deadline_ms(value) < self.floor,
-            Space::Page => value != TOMBSTONE && !Collection::needs_page(name, find)?,
+            Space::Page => value != TOMBSTONE && !Collection::needs_page(&section.key(name), find)?,
             Space::Deadline if self.judges_deadlines && value != TOMBSTONE => {
                 let (deadline_ms, owner) = Due::in_entry(name);
-                match find(&Key::data(owner)) {
+                match find(&section.database.key(owner)) {
                     // A stale entry does no harm, so this need not wait for the repair.
                     Err(Error::Damaged { .. }) => false,
                     found => found?.and_then(|record| record.deadline_ms) != Some(deadline_ms),
@@ -125,7 +126,7 @@ impl Compaction {
             if manifest.repairs != self.repairs {
                 return false;
             }
-            let runs = manifest.runs_mut(self.space);
+            let runs = manifest.runs_mut(self.section);
             let Some(at) = runs.iter().position(|run| self.run_ids.contains(&run.id)) else { return false };
             for run in runs.iter_mut().filter(|run| self.run_ids.contains(&run.id)) {
                 match before {
@@ -137,12 +138,12 @@ impl Compaction {
             runs.retain(|run| !run.tables.is_empty());
             // Tokens, pages and deadlines are judged by a checkpoint that may be later than the inputs.
             if self.has_judged {
-                manifest.raise_horizon(self.space, manifest.sequence);
+                manifest.raise_horizon(self.section, manifest.sequence);
             } else if self.reaches_bottom {
-                manifest.raise_horizon(self.space, output.until);
+                manifest.raise_horizon(self.section, output.until);
             }
             if self.has_erased {
-                manifest.forget_deletes(self.space, output.until);
+                manifest.forget_deletes(self.section, output.until);
             }
             true
         })

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::{ControlFlow, RangeBounds};
 
-use skein_data::{Blob, Key, Record, Space};
+use skein_data::{Blob, Key, Record, Section, Space};
 
 use super::encoding::{Bounds, SortKey, may_meet};
 use super::reader::Reader;
@@ -30,10 +30,10 @@ impl Reader {
             let names =
                 self.element_names(&bounds, direction, (most - found.len()).clamp(STEP[0], STEP[1]))?;
             let Some(last) = names.last() else { break };
-            let rest = Excluded(SortKey::of(Space::Element, last));
+            let rest = Excluded(SortKey::of(Space::Element.into(), last));
             *if direction == Direction::Ascending { &mut bounds.0 } else { &mut bounds.1 } = rest;
             for name in names {
-                let key = Key { space: Space::Element, name };
+                let key = Section::from(Space::Element).key(name);
                 if found.len() < most {
                     found.extend(
                         self.get(&key)?.map(|record| (Key::in_element_name(&key.name).1.into(), record)),
@@ -49,9 +49,9 @@ impl Reader {
         let [start, end] = [&bounds.0, &bounds.1].map(|bound| bound.as_ref().map(|key| &*key.name));
         // Read the memtable first: a flush publishes its runs before it drops its memtable.
         let mut names = BTreeSet::from_iter(self.store.memtable.elements((start, end), direction, most));
-        for run in self.store.versions.manifest().runs(Space::Element) {
+        for run in self.store.versions.manifest().runs(Space::Element.into()) {
             let mut taken = 0;
-            _ = run.scan(Space::Element, bounds, direction, |(key, _): OwnedRow| {
+            _ = run.scan(Space::Element.into(), bounds, direction, |(key, _): OwnedRow| {
                 names.insert(key.name);
                 taken += 1;
                 if taken < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
@@ -65,7 +65,7 @@ impl Reader {
 }
 
 fn bounds_in<'a>(owner: &[u8], range: &impl RangeBounds<&'a [u8]>) -> Bounds {
-    let key = |element: &&[u8]| SortKey::of(Space::Element, &Key::element(owner, element).name);
+    let key = |element: &&[u8]| SortKey::of(Space::Element.into(), &Key::element(owner, element).name);
     let first = key(&&[][..]);
     // The least name that does not begin as this collection's do. Their first byte is never 255.
     let mut after = first.name.to_vec();

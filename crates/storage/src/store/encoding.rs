@@ -1,18 +1,62 @@
 //! Keys and records as bytes. This is a stored format.
 
 use std::cmp::Ordering;
-use std::ops::Bound;
+use std::ops::{Bound, Index, IndexMut};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Blob, Collection, Due, Key, Record, SLOTS, Space, Value, ValueType, Version, slot_of};
+use skein_data::{
+    Blob, Collection, Database, Due, Key, Record, SLOTS, Section, Space, Value, ValueType, Version, slot_of,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Error;
 
-/// Each space has its own runs, because each has its own order, or its own way for records to die.
+/// The spaces that have records.
 pub(super) const SPACES: [Space; 6] =
     [Space::Data, Space::Token, Space::Page, Space::Deadline, Space::Element, Space::Deletion];
+
+/// Each section has its own runs. For each space has its own order, or its own way for records to die, and a flush drops a database's runs.
+pub(super) const SECTIONS: [Section; SPACES.len() * Database::COUNT] = {
+    let (mut all, mut at) = ([Space::Data.of(Database::ZERO); _], 0);
+    while at < all.len() {
+        all[at] = SPACES[at / Database::COUNT].of(Database::ALL[at % Database::COUNT]);
+        at += 1;
+    }
+    all
+};
+
+/// Its place in [`SECTIONS`].
+#[inline]
+pub(super) fn index_of(section: Section) -> usize {
+    section.space as usize * Database::COUNT + section.database.index()
+}
+
+/// One value for each section.
+#[derive(Clone)]
+pub(super) struct BySection<T>(pub [T; SECTIONS.len()]);
+
+impl<T: Default> Default for BySection<T> {
+    fn default() -> Self {
+        Self(SECTIONS.map(|_| T::default()))
+    }
+}
+
+impl<T> Index<Section> for BySection<T> {
+    type Output = T;
+
+    #[inline]
+    fn index(&self, section: Section) -> &T {
+        &self.0[index_of(section)]
+    }
+}
+
+impl<T> IndexMut<Section> for BySection<T> {
+    #[inline]
+    fn index_mut(&mut self, section: Section) -> &mut T {
+        &mut self.0[index_of(section)]
+    }
+}
 
 /// The value of a deleted key, in memtables and in tables. No record's encoding is empty.
 pub(super) const TOMBSTONE: &[u8] = &[];
@@ -40,14 +84,15 @@ impl SortPrefix {
     const BITS_IN_TIME: u32 = 18;
 
     /// A hash's pages lie close together, a collection's elements share a sort prefix, and the expiry index is in the order of time.
-    pub fn of(space: Space, name: &[u8]) -> Self {
+    pub fn of(section: Section, name: &[u8]) -> Self {
         let spread = |Self(prefix), bits: u32| Self(prefix >> bits << bits | xxh3_64(name) >> (64 - bits));
-        match space {
-            Space::Page => spread(Self::of_key(Collection::in_page_name(name).0), 16),
+        let of_key = |name| Self::of_key(section.database, name);
+        match section.space {
+            Space::Page => spread(of_key(Collection::in_page_name(name).0), 16),
             Space::Deadline => spread(Self::at_time(Due::in_entry(name).0), Self::BITS_IN_TIME),
-            Space::Element => Self::of_key(Key::in_element_name(name).0),
-            Space::Deletion => Self::of_key(Key::in_deletion_name(name)),
-            _ => Self::of_key(name),
+            Space::Element => of_key(Key::in_element_name(name).0),
+            Space::Deletion => of_key(Key::in_deletion_name(name)),
+            _ => of_key(name),
         }
     }
 
@@ -56,29 +101,29 @@ impl SortPrefix {
         Self(time_ms.min((Self::END.0 >> Self::BITS_IN_TIME) - 1) << Self::BITS_IN_TIME)
     }
 
-    fn of_key(name: &[u8]) -> Self {
+    fn of_key(database: Database, name: &[u8]) -> Self {
         let family = skein_data::family_of(name);
         Self(
-            u64::from(slot_of(name)) << Self::BITS_IN_SLOT
+            u64::from(database.slot().unwrap_or_else(|| slot_of(name))) << Self::BITS_IN_SLOT
                 | xxh3_64(family) >> 48 << 32
                 | xxh3_64(name) >> (64 - PREFIX_HASH_BITS),
         )
     }
 }
 
-/// A key of some space, as the store sorts it.
+/// A key of some section, as the store sorts it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct SortKey {
     pub prefix: SortPrefix,
     pub name: Blob,
 }
 
-/// A range of one space's keys.
+/// A range of one section's keys.
 pub(super) type Bounds = (Bound<SortKey>, Bound<SortKey>);
 
 impl SortKey {
-    pub fn of(space: Space, name: &[u8]) -> Self {
-        Self { prefix: SortPrefix::of(space, name), name: name.into() }
+    pub fn of(section: Section, name: &[u8]) -> Self {
+        Self { prefix: SortPrefix::of(section, name), name: name.into() }
     }
 
     pub fn is_before(&self, prefix: SortPrefix, name: &[u8]) -> bool {

@@ -7,13 +7,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_data::Space;
+use skein_data::Section;
 use skein_env::thread::{self, JoinHandle};
 use skein_env::time::{Duration, Instant};
 
 use super::burst::Burst;
 use super::compaction::Compaction;
-use super::encoding::{self, SPACES, SortPrefix};
+use super::encoding::{self, BySection, SECTIONS, SortPrefix};
 use super::filter::{Group, Member};
 use super::garbage::Remedy;
 use super::purge::Purge;
@@ -28,7 +28,7 @@ use crate::error::{At, Error};
 use crate::files;
 
 /// A compaction of old runs takes minutes, and must not hold up those of new ones.
-const MAX_COMPACTIONS_PER_SPACE: usize = 3;
+const MAX_COMPACTIONS_PER_SECTION: usize = 3;
 /// At this compaction backlog flushes wait (a write stall), which bounds read amplification.
 const WRITE_STALL_BACKLOG: usize = 2 * policy::BACKLOG_LIMIT;
 /// The part of the free space, as a divisor, that a compaction may tie up until it ends. If writes fill the disk before that,
@@ -49,13 +49,13 @@ struct Flusher<'a> {
     /// Whether the last flush found the disk full.
     disk_full: bool,
     /// The tables that the present pass has yet to purge, the oldest last. Those are the likeliest to be dead.
-    unpurged: Vec<(Space, u64)>,
+    unpurged: Vec<(Section, u64)>,
     /// A flush has happened since the last purge pass, so another pass may free more.
     wants_pass: bool,
     /// The present pass has had to leave a table out.
     skipped: bool,
-    /// For each space with too much garbage, the ids of the runs to compact. The compaction waits for others to end.
-    wasteful: [Option<Vec<u64>>; SPACES.len()],
+    /// For each section with too much garbage, the ids of the runs to compact. The compaction waits for others to end.
+    wasteful: BySection<Option<Vec<u64>>>,
     /// The [`vacated`] tables that have had their purge. Any that is still there has too little to free.
     purged: BTreeSet<u64>,
     written_at: Instant,
@@ -67,7 +67,7 @@ struct Flusher<'a> {
 /// A compaction under way, or a purge of [`vacated`] tables.
 struct RunningCompaction {
     id: u64,
-    space: Space,
+    section: Section,
     /// The ids of its inputs and its output.
     runs: Vec<u64>,
     is_for_garbage: bool,
@@ -150,18 +150,18 @@ impl Flusher<'_> {
     /// Purges one table, or begins another pass over them all.
     fn purge_next(&mut self) -> Result<(), Error> {
         let manifest = self.store.versions.manifest();
-        let Some((space, number)) = self.unpurged.pop() else {
+        let Some((section, number)) = self.unpurged.pop() else {
             let (wants_pass, skipped) = (mem::take(&mut self.wants_pass), mem::take(&mut self.skipped));
             if skipped && !wants_pass {
                 self.store.versions.pause(PAUSE_WHEN_FULL);
             }
-            for space in SPACES.into_iter().filter(|_| wants_pass || skipped) {
-                let tables = manifest.runs(space).iter().flat_map(|run| &run.tables);
-                self.unpurged.extend(tables.map(|table| (space, table.file.number)));
+            for section in SECTIONS.into_iter().filter(|_| wants_pass || skipped) {
+                let tables = manifest.runs(section).iter().flat_map(|run| &run.tables);
+                self.unpurged.extend(tables.map(|table| (section, table.file.number)));
             }
             return Ok(());
         };
-        let Some(purge) = Purge::new(&manifest, space, number) else { return Ok(()) };
+        let Some(purge) = Purge::new(&manifest, section, number) else { return Ok(()) };
         // Some room is left for the log.
         let room_bytes = self.free_bytes() / 8 * 7;
         let done =
@@ -180,30 +180,30 @@ impl Flusher<'_> {
         }
         let (manifest, is_idle) = (self.store.versions.manifest(), self.written_at.elapsed() >= IDLE_AFTER);
         if self.estimated_idle.replace(is_idle) != Some(is_idle) {
-            for space in SPACES {
-                let runs = manifest.runs(space);
+            for section in SECTIONS {
+                let runs = manifest.runs(section);
                 let is_collecting = self
                     .compactions
                     .iter()
-                    .any(|compaction| compaction.space == space && compaction.is_for_garbage);
+                    .any(|compaction| compaction.section == section && compaction.is_for_garbage);
                 let chosen = match is_collecting {
                     true => Ok(None),
                     false if runs.iter().any(Run::is_damaged) => Ok(None),
                     false => garbage::estimate(
                         self.store,
                         &manifest,
-                        space,
+                        section,
                         is_idle,
                         |run| self.is_busy(run),
                         &self.purged,
                     ),
                 };
-                self.wasteful[space as usize] = match chosen {
+                self.wasteful[section] = match chosen {
                     Ok(None) | Err(Error::Damaged { .. }) => None,
                     Ok(Some(Remedy::Compact(chosen))) => {
                         Some(runs[chosen].iter().map(|run| run.id).collect())
                     }
-                    Ok(Some(Remedy::Purge(tables))) => self.start_purge(space, tables).map(|()| None)?,
+                    Ok(Some(Remedy::Purge(tables))) => self.start_purge(section, tables).map(|()| None)?,
                     Err(error) => return Err(error),
                 };
             }
@@ -211,7 +211,7 @@ impl Flusher<'_> {
         if manifest.tables().any(|table| table.damage().is_some()) {
             self.estimated_idle = None;
         }
-        let is_wasteful = self.wasteful.iter().any(Option::is_some)
+        let is_wasteful = self.wasteful.0.iter().any(Option::is_some)
             || self.compactions.iter().any(|compaction| compaction.is_for_garbage);
         self.store.file_manager.rate_limiter.set_urgency(match (is_idle, is_wasteful) {
             (true, _) => Urgency::Idle,
@@ -255,7 +255,7 @@ impl Flusher<'_> {
         let manifest = self.store.versions.manifest();
         self.compactions
             .iter()
-            .any(|compaction| policy::backlog(manifest.groups(compaction.space)) >= WRITE_STALL_BACKLOG)
+            .any(|compaction| policy::backlog(manifest.groups(compaction.section)) >= WRITE_STALL_BACKLOG)
     }
 
     fn flush(&mut self, pending: &Arc<PendingFlush>) -> Result<(), Error> {
@@ -274,22 +274,21 @@ impl Flusher<'_> {
         Ok(())
     }
 
-    fn write_runs(&self, pending: &PendingFlush) -> Result<Vec<(Space, Run)>, Error> {
-        let mut sorted = SPACES.map(|_| Vec::new());
-        let mut sizes = SPACES.map(|_| 0);
+    fn write_runs(&self, pending: &PendingFlush) -> Result<Vec<(Section, Run)>, Error> {
+        let (mut sorted, mut sizes) = (BySection::<Vec<_>>::default(), BySection::<usize>::default());
         for (row, bytes) in pending.rows.iter().flat_map(|rows| rows.iter()) {
-            sorted[row.space as usize].push((SortPrefix::of(row.space, row.name), bytes));
-            sizes[row.space as usize] += row.name.len() + row.value.len() + ROW_OVERHEAD_BYTES;
+            sorted[row.section].push((SortPrefix::of(row.section, row.name), bytes));
+            sizes[row.section] += row.name.len() + row.value.len() + ROW_OVERHEAD_BYTES;
         }
         let (seed, mut runs) = (self.store.versions.manifest().seed, Vec::new());
-        for (space, mut rows) in SPACES.into_iter().zip(sorted).filter(|(_, rows)| !rows.is_empty()) {
+        for (section, mut rows) in SECTIONS.into_iter().zip(sorted.0).filter(|(_, rows)| !rows.is_empty()) {
             // Two sorts, so that the large one compares numbers without a branch.
             rows.sort_unstable_by_key(|(prefix, _)| prefix.0);
             for ties in rows.chunk_by_mut(|a, b| a.0 == b.0) {
                 ties.sort_unstable_by_key(|(_, bytes)| Row::first_in(bytes).name);
             }
-            let mut writer = RunWriter::new(&self.store.file_manager, seed, sizes[space as usize] as u64);
-            let member = self.join_filter(space, rows.len() as u64);
+            let mut writer = RunWriter::new(&self.store.file_manager, seed, sizes[section] as u64);
+            let member = self.join_filter(section, rows.len() as u64);
             let mut hashes = Vec::new();
             for some in rows.chunks(ROWS_AT_ONCE) {
                 // In this order the rows lie all over memory.
@@ -306,15 +305,15 @@ impl Flusher<'_> {
             }
             writer.finish_table()?;
             member.iter().for_each(Member::complete);
-            runs.push((space, Run { member, ..writer.run }));
+            runs.push((section, Run { member, ..writer.run }));
         }
         Ok(runs)
     }
 
-    fn join_filter(&self, space: Space, keys: u64) -> Option<Member> {
+    fn join_filter(&self, section: Section, keys: u64) -> Option<Member> {
         let (manifest, most_bytes) = (self.store.versions.manifest(), self.store.file_manager.filter_bytes);
-        policy::wants_filters(space)
-            .then(|| Member::above(manifest.runs(space).first().and_then(Run::member), keys, most_bytes))?
+        policy::wants_filters(section.space)
+            .then(|| Member::above(manifest.runs(section).first().and_then(Run::member), keys, most_bytes))?
     }
 
     fn collect(&mut self, id: u64) -> Result<(), Error> {
@@ -329,69 +328,70 @@ impl Flusher<'_> {
 
     fn start_compactions(&mut self) -> Result<(), Error> {
         let manifest = self.store.versions.manifest();
-        for space in SPACES {
+        for section in manifest.used_sections() {
             let (runs, compactions) = (
-                manifest.runs(space),
-                self.compactions.iter().filter(|compaction| compaction.space == space).count(),
+                manifest.runs(section),
+                self.compactions.iter().filter(|compaction| compaction.section == section).count(),
             );
-            let groups = manifest.groups(space);
+            let groups = manifest.groups(section);
             let is_backlogged = policy::backlog(groups) >= policy::BACKLOG_LIMIT;
-            let wasteful = self.wasteful[space as usize].as_ref().and_then(|ids| {
+            let wasteful = self.wasteful[section].as_ref().and_then(|ids| {
                 let first = runs.iter().position(|run| run.id == ids[0])?;
                 let end = 1 + runs.iter().position(|run| Some(&run.id) == ids.last())?;
                 // Runs that have come since the estimate may have killed more.
-                Some(if space.is_dated() { first } else { 0 }..end)
+                Some(if section.space.is_dated() { first } else { 0 }..end)
             });
             let (chosen, is_for_garbage) = match wasteful {
                 Some(chosen) if !runs[chosen.clone()].iter().any(|run| self.is_busy(run)) => {
-                    self.wasteful[space as usize] = None;
+                    self.wasteful[section] = None;
                     (Some(chosen), true)
                 }
                 Some(_) if !is_backlogged => continue,
-                _ if compactions >= MAX_COMPACTIONS_PER_SPACE => continue,
-                _ => (self.choose(space, runs, groups), false),
+                _ if compactions >= MAX_COMPACTIONS_PER_SECTION => continue,
+                _ => (self.choose(section, runs, groups), false),
             };
             if let Some(chosen) =
                 chosen.and_then(|chosen| self.affordable(runs, chosen, is_backlogged, is_for_garbage))
             {
                 let bytes: u64 = runs[chosen.clone()].iter().map(Run::bytes).sum();
-                tracing::debug!(?space, runs = ?chosen, of = runs.len(), bytes, is_for_garbage, "compacting");
-                let mut compaction = Compaction::new(&manifest, space, chosen);
+                tracing::debug!(?section, runs = ?chosen, of = runs.len(), bytes, is_for_garbage, "compacting");
+                let mut compaction = Compaction::new(&manifest, section, chosen);
                 compaction.judges_deadlines = is_for_garbage;
                 let (id, runs) = (compaction.id, compaction.run_ids.clone());
-                self.start(id, space, runs, is_for_garbage, |store| compaction.run(store))?;
+                self.start(id, section, runs, is_for_garbage, |store| compaction.run(store))?;
             }
         }
         Ok(())
     }
 
     /// The runs that the policy would compact.
-    fn choose(&self, space: Space, runs: &[Run], groups: &[Group]) -> Option<Range<usize>> {
+    fn choose(&self, section: Section, runs: &[Run], groups: &[Group]) -> Option<Range<usize>> {
         let shape = |group: &Group| policy::Shape {
             bytes: runs[group.runs.clone()].iter().map(Run::bytes).sum(),
             has_filter: group.has_filter(),
             busy: runs[group.runs.clone()].iter().any(|run| self.is_busy(run)),
         };
-        let chosen = policy::choose(&Vec::from_iter(groups.iter().map(shape)), policy::growth(space))?;
+        let chosen =
+            policy::choose(&Vec::from_iter(groups.iter().map(shape)), policy::growth(section.space))?;
         Some(groups[chosen.start].runs.start..groups[chosen.end - 1].runs.end)
     }
 
-    fn start_purge(&mut self, space: Space, tables: Vec<(u64, u64)>) -> Result<(), Error> {
+    fn start_purge(&mut self, section: Section, tables: Vec<(u64, u64)>) -> Result<(), Error> {
         let (mut runs, numbers): (Vec<_>, Vec<_>) = tables.into_iter().unzip();
         runs.dedup();
-        tracing::debug!(?space, tables = numbers.len(), "purging");
+        tracing::debug!(?section, tables = numbers.len(), "purging");
         let manifest = self.store.versions.manifest();
         let listed = manifest.tables().map(|table| table.file.number);
         self.purged = listed.filter(|number| self.purged.contains(number)).chain(numbers.clone()).collect();
-        self.start(fresh_number(), space, runs, true, move |store| {
-            vacated::purge(store, space, numbers.into_iter())
+        self.start(fresh_number(), section, runs, true, move |store| {
+            vacated::purge(store, section, numbers.into_iter())
         })
     }
 
     fn start(
         &mut self,
         id: u64,
-        space: Space,
+        section: Section,
         runs: Vec<u64>,
         is_for_garbage: bool,
         work: impl FnOnce(&Store) -> Result<(), Error> + Send + 'static,
@@ -400,13 +400,13 @@ impl Flusher<'_> {
         let thread = thread::Builder::new().name("store-compact".into()).spawn(move || {
             let began = Instant::now();
             let outcome = work(&store);
-            tracing::debug!(?space, took_ms = began.elapsed().as_millis(), "compacted");
+            tracing::debug!(?section, took_ms = began.elapsed().as_millis(), "compacted");
             store.versions.end_compaction(id);
             outcome
         });
         self.compactions.push(RunningCompaction {
             id,
-            space,
+            section,
             runs,
             is_for_garbage,
             thread: thread.at(self.store.file_manager.folder())?,

@@ -5,11 +5,11 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Key, Space};
+use skein_data::{Key, Section, Space};
 
 use super::encoding::{self, Bounds, SortKey, SortPrefix};
 
-/// The keys of one space about which a patch says nothing, whatever rows it has for them.
+/// The keys of one section about which a patch says nothing, whatever rows it has for them.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Gaps {
     /// The peer's own holes.
@@ -23,32 +23,33 @@ impl Gaps {
         self.ranges.is_empty() && self.owners.is_empty()
     }
 
-    pub fn contains(&self, space: Space, key: &SortKey) -> bool {
+    pub fn contains(&self, section: Section, key: &SortKey) -> bool {
         let is_listed = |owner| self.owners.contains(&owner);
         self.ranges.iter().any(|range| range.contains(key))
-            || Key { space, name: key.name.clone() }.owning_key().is_some_and(is_listed)
+            || section.key(key.name.clone()).owning_key().is_some_and(is_listed)
     }
 
     /// Gaps that contain every key which is in both.
-    pub fn shared_with(&self, other: &Self, space: Space) -> Self {
+    pub fn shared_with(&self, other: &Self, section: Section) -> Self {
         let pairs = self.ranges.iter().flat_map(|a| other.ranges.iter().map(move |b| (a, b)));
         let owners = self.owners.union(&other.owners);
-        let is_in_both = |owner: &&Key| self.may_lack(space, owner) && other.may_lack(space, owner);
+        let is_in_both = |owner: &&Key| self.may_lack(section, owner) && other.may_lack(section, owner);
         Self {
             ranges: pairs.filter_map(|(a, b)| encoding::overlap(a, b)).collect(),
             owners: owners.filter(is_in_both).cloned().collect(),
         }
     }
 
-    fn may_lack(&self, space: Space, owner: &Key) -> bool {
-        self.owners.contains(owner) || self.ranges.iter().any(|range| may_cover(space, range, owner))
+    fn may_lack(&self, section: Section, owner: &Key) -> bool {
+        self.owners.contains(owner) || self.ranges.iter().any(|range| may_cover(section, range, owner))
     }
 }
 
 /// Whether the range may have a record that belongs to this key.
-pub(super) fn may_cover(space: Space, bounds: &Bounds, owner: &Key) -> bool {
-    let contains = |key: &Key| bounds.contains(&SortKey::of(key.space, &key.name));
-    match space {
+pub(super) fn may_cover(section: Section, bounds: &Bounds, owner: &Key) -> bool {
+    let contains = |key: &Key| bounds.contains(&SortKey::of(key.section(), &key.name));
+    match section.space {
+        _ if owner.database != section.database => false,
         Space::Data => contains(owner),
         Space::Deletion => contains(&owner.deletion()),
         Space::Token => false,
@@ -58,7 +59,7 @@ pub(super) fn may_cover(space: Space, bounds: &Bounds, owner: &Key) -> bool {
                 Included(key) | Excluded(key) => Included(slot(key)),
                 Unbounded => Unbounded,
             });
-            (start, end).contains(&slot(&SortKey::of(Space::Data, &owner.name)))
+            (start, end).contains(&slot(&SortKey::of(owner.section(), &owner.name)))
         }
         Space::Deadline | Space::All => true,
     }

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use skein_data::Space;
+use skein_data::{Section, Space};
 
 use super::compaction::Compaction;
 use super::encoding::TOMBSTONE;
@@ -20,10 +20,10 @@ use super::table::{OwnedRow, Table};
 use super::vacated::Survey;
 use crate::Error;
 
-/// The estimate's standard error is then under 2% of the space's size.
+/// The estimate's standard error is then under 2% of the section's size.
 const SAMPLES: u64 = if cfg!(test) { 64 } else { 512 };
 
-/// How much garbage a space may hold: a share of its size, and some bytes besides.
+/// How much garbage a section may hold: a share of its size, and some bytes besides.
 struct Tolerance {
     one_part_in: u64,
     bytes: u64,
@@ -42,7 +42,7 @@ impl Tolerance {
     }
 }
 
-/// What to do about a space's garbage.
+/// What to do about a section's garbage.
 #[derive(Debug, PartialEq)]
 pub(super) enum Remedy {
     /// It has too much. These are the fewest neighbouring runs whose compaction leaves a third of what it may hold.
@@ -55,12 +55,12 @@ pub(super) enum Remedy {
 pub(super) fn estimate(
     store: &Store,
     manifest: &Manifest,
-    space: Space,
+    section: Section,
     is_idle: bool,
     is_compacting: impl Fn(&Run) -> bool,
     purged: &BTreeSet<u64>,
 ) -> Result<Option<Remedy>, Error> {
-    let runs = manifest.runs(space);
+    let runs = manifest.runs(section);
     let bytes_in = |runs: &[Run]| runs.iter().map(Run::bytes).sum::<u64>();
     let bytes = bytes_in(runs);
     let for_deleted = if is_idle { Tolerance::DELETED_WHEN_IDLE } else { Tolerance::ANY };
@@ -70,20 +70,20 @@ pub(super) fn estimate(
     // For each dead sample, the run that a compaction must take in to free it, and its table. Those that nothing has replaced are in both.
     let (mut dead, mut deleted, step_bytes) = (Vec::new(), Vec::new(), bytes.div_ceil(SAMPLES));
     let (mut rules, mut offset) =
-        (Compaction::new(manifest, space, 0..runs.len()), fastrand::u64(..step_bytes));
+        (Compaction::new(manifest, section, 0..runs.len()), fastrand::u64(..step_bytes));
     let mut survey = Survey::default();
     for (at, run) in runs.iter().enumerate() {
         for table in &run.tables {
             while offset < table.bytes() {
-                let (key, value) = row_at(table, space, offset)?;
-                let newest_bytes = manifest.value_bytes(space, ..at, key.prefix, &key.name)?;
+                let (key, value) = row_at(table, section, offset)?;
+                let newest_bytes = manifest.value_bytes(section, ..at, key.prefix, &key.name)?;
                 let is_deleted = newest_bytes.unwrap_or(value.len()) == TOMBSTONE.len();
                 let (freed_at, successor_bytes) = match newest_bytes {
                     // The compaction that took it over frees it, unless that was broken off.
                     _ if key.prefix < run.first => ((!is_compacting(run)).then_some(at), 0),
                     Some(bytes) => (Some(at), bytes),
                     None if value == TOMBSTONE => {
-                        (Some(if space.is_dated() { at } else { runs.len() - 1 }), 0)
+                        (Some(if section.space.is_dated() { at } else { runs.len() - 1 }), 0)
                     }
                     None => (rules.is_dead(&key.name, &value, store)?.then_some(at), 0),
                 };
@@ -101,7 +101,7 @@ pub(super) fn estimate(
         }
     }
     let (vacated, mut tables) = (survey.finish(), Vec::new());
-    for run in runs.iter().rev().filter(|run| space != Space::Deadline && !is_compacting(run)) {
+    for run in runs.iter().rev().filter(|run| section.space != Space::Deadline && !is_compacting(run)) {
         let covered = run.tables.iter().filter(|table| vacated.covers(table)).map(|table| table.file.number);
         tables.extend(covered.filter(|number| !purged.contains(number)).map(|number| (run.id, number)));
     }
@@ -118,7 +118,7 @@ pub(super) fn estimate(
         samples.sort_unstable();
         // Dated rows expire, oldest runs first. Any other row is made obsolete by a newer one, which the compaction must
         // include.
-        (samples.len() > allowed).then(|| match space.is_dated() {
+        (samples.len() > allowed).then(|| match section.space.is_dated() {
             true => samples[allowed / 3]..runs.len(),
             false => 0..samples[samples.len() - 1 - allowed / 3] + 1,
         })
@@ -127,14 +127,14 @@ pub(super) fn estimate(
     Ok(chosen.max_by_key(Range::len).map(|chosen| {
         // Include the remaining runs if the policy would compact them with the output straight away.
         let is_outgrown =
-            bytes_in(&runs[chosen.end..]) * policy::growth(space) <= bytes_in(&runs[chosen.clone()]);
+            bytes_in(&runs[chosen.end..]) * policy::growth(section.space) <= bytes_in(&runs[chosen.clone()]);
         Remedy::Compact(if is_outgrown { chosen.start..runs.len() } else { chosen })
     }))
 }
 
 /// A row of the block at about this offset, chosen by its size.
-fn row_at(table: &Table, space: Space, offset: u64) -> Result<OwnedRow, Error> {
-    let mut rows = table.rows(space, table.block_at(offset as f64 / table.bytes() as f64))?;
+fn row_at(table: &Table, section: Section, offset: u64) -> Result<OwnedRow, Error> {
+    let mut rows = table.rows(section, table.block_at(offset as f64 / table.bytes() as f64))?;
     let size = |(key, value): &OwnedRow| key.name.len() + value.len() + 1;
     let mut byte = Some(fastrand::usize(..rows.iter().map(size).sum::<usize>()));
     let at = rows.iter().position(|row| {

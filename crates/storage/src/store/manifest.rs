@@ -7,15 +7,16 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Key, Record, Space};
+use skein_data::{Key, Record, Section};
 use skein_format::{Checkpoint, Position, Stored};
 use smallvec::SmallVec;
 
 use super::burst::Burst;
-use super::encoding::{self, SPACES, SortPrefix, TOMBSTONE};
+use super::encoding::{self, BySection, SECTIONS, SPACES, SortPrefix, TOMBSTONE};
 use super::filter::{Group, Member};
 use super::run::Run;
 use super::table::{FileManager, LookupError, ReadMode, Table, TableMetadata, label_of};
+use crate::error::At;
 use crate::folder::OwnFolder;
 use crate::label::{Label, Owner};
 use crate::{Error, files};
@@ -28,16 +29,16 @@ pub(super) struct Manifest {
     pub checkpoint: Checkpoint,
     /// The [sequence number](super::repair) of the last write that it holds.
     pub sequence: u64,
-    horizons: [Horizons; SPACES.len()],
+    horizons: BySection<Horizons>,
     /// Counts the repairs since it was opened. A repair may put keys in a run that had none of them, and other work may come
     /// to rely on those. So a compaction or a purge that began before one must not take effect after it.
     pub repairs: u64,
     /// The seed of the key hash in all its tables.
     pub seed: u64,
-    /// For each space, its runs from the newest to the oldest.
-    runs: [Vec<Run>; SPACES.len()],
+    /// For each section, its runs from the newest to the oldest.
+    runs: BySection<Vec<Run>>,
     /// The runs grouped by their shared filters, computed when first needed.
-    groups: [OnceLock<Vec<Group>>; SPACES.len()],
+    groups: BySection<OnceLock<Vec<Group>>>,
 }
 
 /// No run has a row for a key.
@@ -46,8 +47,8 @@ pub(super) struct Absence {
     pub took_reads: bool,
 }
 
-/// The oldest sequence numbers at which one space can still be read for a [repair](super::repair).
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+/// The oldest sequence numbers at which one section can still be read for a [repair](super::repair).
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Horizons {
     /// Rows that counted before this have been dropped, or replaced by a repair.
     records: u64,
@@ -61,10 +62,24 @@ pub(super) struct SavedManifest {
     pub label: Label,
     pub checkpoint: Checkpoint,
     sequence: u64,
+    /// This and `runs` are of database 0.
     horizons: [Horizons; SPACES.len()],
     seed: u64,
     runs: [Vec<SavedRun>; SPACES.len()],
+    /// The used sections of other databases. They [follow](Self::whole) the rest, if there are any.
+    #[serde(skip)]
+    appendix: Vec<SavedSection>,
 }
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SavedSection {
+    section: Section,
+    horizons: Horizons,
+    runs: Vec<SavedRun>,
+}
+
+#[derive(Serialize)]
+struct Whole<'a>(&'a SavedManifest, #[serde(skip_serializing_if = "<[_]>::is_empty")] &'a [SavedSection]);
 
 #[derive(Serialize, Deserialize)]
 struct SavedRun {
@@ -76,18 +91,33 @@ struct SavedRun {
 }
 
 impl SavedManifest {
+    /// What is sealed.
+    pub fn whole(&self) -> impl Serialize {
+        Whole(self, &self.appendix)
+    }
+
+    pub fn unseal(bytes: &[u8]) -> Option<Self> {
+        let with_appendix = files::unseal(bytes).map(|(first, appendix)| Self { appendix, ..first });
+        with_appendix.or_else(|| files::unseal(bytes))
+    }
+
+    fn read(path: &Path) -> Result<Self, Error> {
+        Self::unseal(&skein_env::fs::read(path).at(path)?)
+            .ok_or_else(|| Error::corrupt(path, "its checksum is wrong"))
+    }
+
     pub fn table_bytes(&self) -> u64 {
         self.tables().map(|(_, metadata)| metadata.bytes).sum()
     }
 
     fn tables(&self) -> impl Iterator<Item = &(u64, TableMetadata)> {
-        self.runs.iter().flatten().flat_map(|run| &run.tables)
+        self.runs.iter().chain(self.appendix.iter().map(|it| &it.runs)).flatten().flat_map(|run| &run.tables)
     }
 }
 
 /// The tables in `folder` that are not in its manifest, with any labels, unless that is damaged.
 pub(crate) fn unlisted_in(folder: &Path) -> Result<Vec<(u64, PathBuf, Option<Label>)>, Error> {
-    let Ok(saved_manifest) = files::read_sealed::<SavedManifest>(&folder.join(FILE)) else {
+    let Ok(saved_manifest) = SavedManifest::read(&folder.join(FILE)) else {
         return Ok(Vec::new());
     };
     let listed: HashSet<_> = saved_manifest.tables().map(|&(number, _)| number).collect();
@@ -131,7 +161,7 @@ impl Manifest {
     /// Reads the saved manifest, opens its tables, and has all others removed. Nothing is removed from a damaged store.
     pub fn load(file_manager: &Arc<FileManager>, log: &Stored) -> Result<Self, Error> {
         let path = file_manager.folder().join(FILE);
-        let saved_manifest: SavedManifest = files::read_sealed(&path)?;
+        let saved_manifest = SavedManifest::read(&path)?;
         saved_manifest.label.check_store(
             &path,
             saved_manifest.checkpoint.position,
@@ -166,13 +196,13 @@ impl Manifest {
     pub fn save(&self, folder: &OwnFolder, label: Label) -> Result<(), Error> {
         // The tables' names must be durable before anything lists them.
         files::sync_folder(folder.path())?;
-        folder.save_index(&self.saved_manifest(label))
+        folder.save_index(&self.saved_manifest(label).whole())
     }
 
     /// Saves it as the first manifest of a folder that has its tables.
     pub fn save_first(&self, folder: &Path, label: Label) -> Result<(), Error> {
         files::sync_folder(folder)?;
-        files::replace(folder, FILE, &files::seal(&self.saved_manifest(label)))
+        files::replace(folder, FILE, &files::seal(&self.saved_manifest(label).whole()))
     }
 
     pub fn saved_manifest(&self, label: Label) -> SavedManifest {
@@ -183,9 +213,26 @@ impl Manifest {
             has_filter: run.member.is_some(),
             tables: run.tables.iter().map(|table| (table.file.number, table.metadata.clone())).collect(),
         };
-        let runs = self.runs.each_ref().map(|runs| runs.iter().map(list).collect());
-        let Self { sequence, horizons, seed, .. } = *self;
-        SavedManifest { label, checkpoint: self.checkpoint.clone(), sequence, horizons, seed, runs }
+        let runs = |section| self.runs(section).iter().map(list).collect();
+        let is_used = |&section: &Section| {
+            !self.runs(section).is_empty() || self.horizons[section] != Horizons::default()
+        };
+        let others = SECTIONS.into_iter().filter(|section| !section.database.is_zero()).filter(is_used);
+        SavedManifest {
+            label,
+            checkpoint: self.checkpoint.clone(),
+            sequence: self.sequence,
+            horizons: SPACES.map(|space| self.horizons[space.into()]),
+            seed: self.seed,
+            runs: SPACES.map(|space| runs(space.into())),
+            appendix: others
+                .map(|section| SavedSection {
+                    section,
+                    horizons: self.horizons[section],
+                    runs: runs(section),
+                })
+                .collect(),
+        }
     }
 
     /// Gets each listed table from `open`, in the order of [`tables`](Self::tables). The filters rule nothing out
@@ -195,9 +242,19 @@ impl Manifest {
         file_manager: &FileManager,
         mut open: impl FnMut(u64, TableMetadata) -> Result<Arc<Table>, Error>,
     ) -> Result<Self, Error> {
-        let SavedManifest { checkpoint, sequence, horizons, seed, runs, .. } = saved_manifest;
-        let mut manifest = Self { checkpoint, sequence, horizons, seed, ..Self::default() };
-        for (runs, listed) in manifest.runs.iter_mut().zip(runs) {
+        let SavedManifest { checkpoint, sequence, horizons, seed, runs, appendix: mut sections, .. } =
+            saved_manifest;
+        let first = SPACES.into_iter().zip(horizons).zip(runs);
+        sections.extend(first.map(|((space, horizons), runs)| SavedSection {
+            section: space.into(),
+            horizons,
+            runs,
+        }));
+        sections.sort_by_key(|it| it.section);
+        let mut manifest = Self { checkpoint, sequence, seed, ..Self::default() };
+        for SavedSection { section, horizons, runs: listed } in sections {
+            manifest.horizons[section] = horizons;
+            let runs = &mut manifest.runs[section];
             let with_filter = Vec::from_iter((0..listed.len()).filter(|&at| listed[at].has_filter));
             for SavedRun { first, since, until, tables, .. } in listed {
                 let tables = tables.into_iter().map(|(number, metadata)| open(number, metadata));
@@ -216,45 +273,50 @@ impl Manifest {
     /// Reads the runs that have filters, for as long as `goes_on` says so. One that cannot be read is marked as damaged, and
     /// every lookup goes on asking it.
     pub fn load_filters(&self, goes_on: impl Fn() -> bool) {
-        for space in SPACES {
-            self.runs(space).iter().for_each(|run| drop(run.load_filter(space, self.seed, &goes_on)));
+        for section in SECTIONS {
+            self.runs(section).iter().for_each(|run| drop(run.load_filter(section, self.seed, &goes_on)));
         }
     }
 
-    pub fn runs(&self, space: Space) -> &[Run] {
-        &self.runs[space as usize]
+    /// Those that have runs.
+    pub fn used_sections(&self) -> impl Iterator<Item = Section> {
+        SECTIONS.into_iter().filter(|&section| !self.runs(section).is_empty())
     }
 
-    pub fn runs_mut(&mut self, space: Space) -> &mut Vec<Run> {
-        self.groups[space as usize].take();
-        &mut self.runs[space as usize]
+    pub fn runs(&self, section: Section) -> &[Run] {
+        &self.runs[section]
     }
 
-    pub fn groups(&self, space: Space) -> &[Group] {
-        self.groups[space as usize].get_or_init(|| Group::all_in(self.runs(space), Run::member))
+    pub fn runs_mut(&mut self, section: Section) -> &mut Vec<Run> {
+        self.groups[section].take();
+        &mut self.runs[section]
     }
 
-    pub fn horizon(&self, space: Space) -> u64 {
-        self.horizons[space as usize].records
+    pub fn groups(&self, section: Section) -> &[Group] {
+        self.groups[section].get_or_init(|| Group::all_in(self.runs(section), Run::member))
     }
 
-    pub fn raise_horizon(&mut self, space: Space, sequence: u64) {
-        self.horizons[space as usize].records = self.horizon(space).max(sequence);
+    pub fn horizon(&self, section: Section) -> u64 {
+        self.horizons[section].records
     }
 
-    pub fn deletes_horizon(&self, space: Space) -> u64 {
-        self.horizons[space as usize].deletes
+    pub fn raise_horizon(&mut self, section: Section, sequence: u64) {
+        self.horizons[section].records = self.horizon(section).max(sequence);
+    }
+
+    pub fn deletes_horizon(&self, section: Section) -> u64 {
+        self.horizons[section].deletes
     }
 
     /// Raises both horizons.
-    pub fn forget_deletes(&mut self, space: Space, sequence: u64) {
-        self.horizons[space as usize].deletes = self.deletes_horizon(space).max(sequence);
-        self.raise_horizon(space, sequence);
+    pub fn forget_deletes(&mut self, section: Section, sequence: u64) {
+        self.horizons[section].deletes = self.deletes_horizon(section).max(sequence);
+        self.raise_horizon(section, sequence);
     }
 
     /// Puts `tables` in the place of one table of the run `id`, and returns whether that was still there.
-    pub fn replace(&mut self, space: Space, id: u64, old: &Arc<Table>, tables: Vec<Arc<Table>>) -> bool {
-        let runs = self.runs_mut(space);
+    pub fn replace(&mut self, section: Section, id: u64, old: &Arc<Table>, tables: Vec<Arc<Table>>) -> bool {
+        let runs = self.runs_mut(section);
         // A snapshot may have been installed meanwhile, and may have kept this very table under other runs.
         let Some(run) = runs.iter_mut().find(|run| run.id == id) else { return false };
         let Some(at) = run.tables.iter().position(|table| Arc::ptr_eq(table, old)) else { return false };
@@ -264,7 +326,7 @@ impl Manifest {
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        self.runs.iter().flatten().flat_map(|run| &run.tables)
+        self.runs.0.iter().flatten().flat_map(|run| &run.tables)
     }
 
     /// The record that was under `key` at the checkpoint.
@@ -278,29 +340,30 @@ impl Manifest {
     #[inline]
     pub fn tables_for<'a>(&'a self, key: &Key, hash: u64, mut visit: impl FnMut(&'a Table)) {
         // The filters rule out most keys, and then nothing needs their sort prefixes.
-        let (runs, prefix) = (self.runs(key.space), LazyCell::new(|| SortPrefix::of(key.space, &key.name)));
-        self.candidates(key.space, hash).for_each(|at| {
+        let (runs, prefix) =
+            (self.runs(key.section()), LazyCell::new(|| SortPrefix::of(key.section(), &key.name)));
+        self.candidates(key.section(), hash).for_each(|at| {
             if let Some(table) = runs[at].table_for(*prefix, &key.name) {
                 visit(table);
             }
         });
     }
 
-    fn candidates(&self, space: Space, hash: u64) -> impl Iterator<Item = usize> {
-        self.groups(space).iter().flat_map(move |group| group.candidates(hash))
+    fn candidates(&self, section: Section, hash: u64) -> impl Iterator<Item = usize> {
+        self.groups(section).iter().flat_map(move |group| group.candidates(hash))
     }
 
     /// The size of the value in the newest row that these runs have for the key. It is 0 in one that hides a record.
     pub fn value_bytes(
         &self,
-        space: Space,
+        section: Section,
         runs: impl RangeBounds<usize>,
         prefix: SortPrefix,
         name: &[u8],
     ) -> Result<Option<usize>, Error> {
         let hash = encoding::key_hash(name, self.seed);
-        let candidates = self.candidates(space, hash).filter(|at| runs.contains(at));
-        for table in candidates.filter_map(|at| self.runs(space)[at].table_for(prefix, name)) {
+        let candidates = self.candidates(section, hash).filter(|at| runs.contains(at));
+        for table in candidates.filter_map(|at| self.runs(section)[at].table_for(prefix, name)) {
             let found = LookupError::after_waiting(table.get(name, hash, ReadMode::Wait, &mut <[u8]>::len))?;
             if found.is_some() {
                 return Ok(found);
@@ -332,7 +395,7 @@ impl Manifest {
     ) -> Result<Result<T, Absence>, LookupError> {
         let (hash, mut tables) = (encoding::key_hash(&key.name, self.seed), SmallVec::<[_; 32]>::new());
         // The processor waits for all the cache misses of each step at once.
-        if let groups @ [_, _, ..] = self.groups(key.space) {
+        if let groups @ [_, _, ..] = self.groups(key.section()) {
             Burst::of(|burst| groups.iter().for_each(|group| group.prefetch(hash, burst)));
         }
         self.tables_for(key, hash, |table| tables.push(table));

@@ -14,11 +14,11 @@ use std::sync::atomic::{
 
 use foldhash::SharedSeed;
 use foldhash::quality::SeedableRandomState;
-use skein_data::{Blob, Key, Record, Space};
+use skein_data::{Blob, Database, Databases, Key, Record, Section, Space};
 use skein_env::sync::Mutex;
 
 use super::burst::Burst;
-use super::encoding::{self, SPACES, TOMBSTONE};
+use super::encoding::{self, BySection, TOMBSTONE};
 use super::row_cache::RowCache;
 use super::rows::{Hashed, Row, Rows};
 use super::sorted_rows::{Copied, SortedRows};
@@ -35,13 +35,13 @@ pub(super) struct Memtable {
     hasher: SeedableRandomState,
     /// The size of each stripe's ring of cached rows.
     ring_bytes: usize,
-    /// The [sequence number](super::repair) of the last write that is complete, and of the last `FLUSHALL` that has begun.
+    /// The [sequence number](super::repair) of the last write that is complete, and of the last flush of each database that has begun.
     sequence: CachePadded,
-    emptied_at: AtomicU64,
+    emptied_at: [AtomicU64; Database::COUNT],
     /// The names of the written elements, each with its last sequence number. Only that space pays for an order.
     elements: Mutex<BTreeMap<Blob, u64>>,
-    /// What the last scan of each space has left for the next.
-    pub sorted: Mutex<[SortedRows; SPACES.len()]>,
+    /// What the last scan of each section has left for the next.
+    pub sorted: Mutex<BySection<SortedRows>>,
 }
 
 /// A counter on a cache line of its own, because it changes with every write and would otherwise slow readers.
@@ -102,17 +102,18 @@ impl<'a> PrefetchHint<'a> {
     }
 }
 
-/// The stripes in which a `FLUSHALL` hides all that the disk has of a space.
+/// The stripes in which a flush of its database hides all that the disk has of a section.
 pub(super) struct Hiding {
     hasher: SeedableRandomState,
-    space: Space,
+    section: Section,
     stripes: Vec<usize>,
 }
 
 impl Hiding {
-    /// Whether what the disk has under this name has been removed by a `FLUSHALL`.
+    /// Whether what the disk has under this name has been removed by a flush of its database.
     pub fn hides(&self, name: &[u8]) -> bool {
-        !self.stripes.is_empty() && self.stripes.contains(&stripe_of(hash_of(&self.hasher, self.space, name)))
+        !self.stripes.is_empty()
+            && self.stripes.contains(&stripe_of(hash_of(&self.hasher, self.section, name)))
     }
 }
 
@@ -129,7 +130,7 @@ impl Memtable {
             // A quarter is left for the index, which small rows need.
             ring_bytes: (cache_bytes / 4 * 3 / STRIPES as u64).min(u32::MAX.into()) as usize,
             sequence: CachePadded(sequence.into()),
-            emptied_at: 0.into(),
+            emptied_at: Default::default(),
             elements: Mutex::default(),
             sorted: Mutex::default(),
         }
@@ -217,21 +218,21 @@ impl Memtable {
         layers.active.bytes() - before + index_bytes
     }
 
-    /// Removes all keys but the tokens, for `FLUSHALL`.
-    pub fn remove_all(&self) {
-        self.emptied_at.store(self.sequence() + 1, Release);
+    /// Removes all keys of these databases but the tokens.
+    pub fn remove_all(&self, flushed: Databases) {
+        flushed.iter().for_each(|it| self.emptied_at[it.index()].store(self.sequence() + 1, Release));
         for stripe in &self.stripes {
             let layers = &mut *stripe.0.lock();
-            layers.active.remove_all();
+            layers.active.remove_all(flushed, |key| self.locate(key).0.hash);
             layers.departures += 1;
             layers.cache.clear();
         }
     }
 
-    /// Copies the rows of a space that `FLUSHALL` empties, as far as they are not `copied` yet. Of one key's rows the newest
+    /// Copies the rows of a section that is not for tokens, as far as they are not `copied` yet. Of one key's rows the newest
     /// comes last. `None` if some that were copied earlier have gone.
-    pub fn copy(&self, space: Space, copied: &mut Copied) -> Option<(Vec<u8>, Hiding)> {
-        let mut hiding = Hiding { hasher: self.hasher.clone(), space, stripes: Vec::new() };
+    pub fn copy(&self, section: Section, copied: &mut Copied) -> Option<(Vec<u8>, Hiding)> {
+        let mut hiding = Hiding { hasher: self.hasher.clone(), section, stripes: Vec::new() };
         let (mut buffer, mut active) = (Vec::new(), Vec::new());
         copied.0.resize(STRIPES, (0, 0));
         for (number, (stripe, mark)) in self.stripes.iter().zip(&mut copied.0).enumerate() {
@@ -239,14 +240,14 @@ impl Memtable {
             if skipped_bytes > 0 && departures != layers.departures {
                 return None;
             }
-            let hider = layers.newest_first().position(|rows| rows.hides_older);
+            let hider = layers.newest_first().position(|rows| rows.flushed.empties(section));
             let frozen: Vec<_> = layers.frozen.iter().take(hider.unwrap_or(usize::MAX)).cloned().collect();
             let frozen_bytes: usize = frozen.iter().map(|rows| rows.appended_bytes()).sum();
-            layers.active.copy(space, skipped_bytes.saturating_sub(frozen_bytes), &mut active);
+            layers.active.copy(section, skipped_bytes.saturating_sub(frozen_bytes), &mut active);
             *mark = (layers.departures, frozen_bytes + layers.active.appended_bytes());
             drop(layers);
             for rows in frozen.iter().rev() {
-                rows.copy(space, skipped_bytes, &mut buffer);
+                rows.copy(section, skipped_bytes, &mut buffer);
                 skipped_bytes = skipped_bytes.saturating_sub(rows.appended_bytes());
             }
             buffer.append(&mut active);
@@ -268,28 +269,28 @@ impl Memtable {
         }
     }
 
-    /// Calls `visit` with the rows of a space that were written after `since`, the last checkpoint, and make up its state at
+    /// Calls `visit` with the rows of a section that were written after `since`, the last checkpoint, and make up its state at
     /// `until`, a write that is complete. Of one key's rows the newest comes last.
     ///
-    /// Returns whether a `FLUSHALL` hides what the disk has, or `None` if one after `until` has taken some of the rows away.
+    /// Returns whether a flush of its database hides what the disk has, or `None` if one after `until` has taken some of the rows away.
     pub fn history(
         &self,
-        space: Space,
+        section: Section,
         [since, until]: [u64; 2],
         mut visit: impl FnMut(Row<'_>),
     ) -> Option<bool> {
         for stripe in &self.stripes {
             let layers = stripe.0.lock();
             let mut visible = Vec::from_iter(layers.newest_first());
-            if let Some(hiding) = visible.iter().position(|rows| rows.hides_older && space.is_flushed()) {
+            if let Some(hiding) = visible.iter().position(|rows| rows.flushed.empties(section)) {
                 visible.truncate(hiding + 1);
             }
             let rows = visible.into_iter().rev().flat_map(|rows| rows.history(until));
-            rows.filter(|row| row.space == space).for_each(&mut visit);
+            rows.filter(|row| row.section == section).for_each(&mut visit);
         }
         // Last, so that it covers a flush that has begun meanwhile.
-        let emptied_at = self.emptied_at.load(Acquire);
-        (emptied_at <= until).then_some(emptied_at > since && space.is_flushed())
+        let emptied_at = self.emptied_at[section.database.index()].load(Acquire);
+        (emptied_at <= until).then_some(emptied_at > since && section.space.is_flushed())
     }
 
     /// The first `most` names of written elements between two bounds, which must be in order.
@@ -335,7 +336,7 @@ impl Memtable {
     /// Forgets everything, and goes on after `sequence`.
     pub fn clear(&self, sequence: u64) {
         self.sequence.0.store(sequence, Release);
-        self.emptied_at.store(0, Release);
+        self.emptied_at.iter().for_each(|at| at.store(0, Release));
         self.elements.lock().clear();
         for stripe in &self.stripes {
             let layers = &mut *stripe.0.lock();
@@ -345,16 +346,16 @@ impl Memtable {
 
     #[inline]
     fn locate<'a>(&'a self, key: &'a Key) -> (Hashed<'a>, &'a Stripe) {
-        let hash = hash_of(&self.hasher, key.space, &key.name);
+        let hash = hash_of(&self.hasher, key.section(), &key.name);
         (Hashed { key, hash: hash as u32 }, &self.stripes[stripe_of(hash)])
     }
 }
 
 #[inline]
-fn hash_of(hasher: &SeedableRandomState, space: Space, name: &[u8]) -> u64 {
+fn hash_of(hasher: &SeedableRandomState, section: Section, name: &[u8]) -> u64 {
     let mut hasher = hasher.build_hasher();
     hasher.write(name);
-    hasher.finish().wrapping_add(space as u64)
+    hasher.finish().wrapping_add(encoding::index_of(section) as u64)
 }
 
 /// A token is found on disk only by a late resend, and looking for every new one in the cache would cost a cache miss.
@@ -369,7 +370,7 @@ fn stripe_of(hash: u64) -> usize {
 impl Layers {
     #[inline]
     fn written(&self, key: Hashed<'_>) -> Option<&[u8]> {
-        let is_hidden = |rows: &Rows| rows.hides_older && key.key.space.is_flushed();
+        let is_hidden = |rows: &Rows| rows.flushed.empties(key.key.section());
         let find_in = |rows| Rows::get(rows, key).or_else(|| is_hidden(rows).then_some(TOMBSTONE));
         find_in(&self.active).or_else(|| self.frozen.iter().find_map(|rows| find_in(rows)))
     }

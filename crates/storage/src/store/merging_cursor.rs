@@ -4,7 +4,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
-use skein_data::Space;
+use skein_data::Section;
 
 use super::encoding::SortPrefix;
 use super::run::Run;
@@ -28,10 +28,10 @@ struct Source {
 
 impl MergingCursor {
     /// Seeks to the first key at or after `from`. The runs go from the newest to the oldest.
-    pub fn new(runs: Vec<Run>, space: Space, from: SortPrefix) -> Result<Self, Error> {
+    pub fn new(runs: Vec<Run>, section: Section, from: SortPrefix) -> Result<Self, Error> {
         let mut others = BinaryHeap::new();
         for (age, Run { tables, first, .. }) in runs.into_iter().enumerate() {
-            let cursor = Cursor::at(tables, space, first.max(from))?;
+            let cursor = Cursor::at(tables, section, first.max(from))?;
             others.extend(
                 cursor.map(|cursor| Reverse(Source { prefix: cursor.prefix, age, cursor: cursor.into() })),
             );

@@ -50,7 +50,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering::Relaxed, Ordering::SeqCst};
 
-use skein_data::{Due, Space, Write};
+use skein_data::{Databases, Due, Space, Write};
 use skein_env::thread::{self, JoinHandle};
 use skein_env::time::Instant;
 use skein_format::{Checkpoint, Stored};
@@ -107,11 +107,13 @@ pub(crate) fn open(
         memtable,
         versions,
         file_manager,
-        earliest_ms: 0.into(),
+        earliest_ms: Default::default(),
+        is_used: Default::default(),
         dirty_bytes: 0.into(),
         found_no_room: false.into(),
         before_saving: Default::default(),
     });
+    store.find_used_databases();
     let opened = store.versions.manifest();
     let flusher = thread::Builder::new().name("store-flush".into());
     let flusher = flusher.spawn({
@@ -141,21 +143,25 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Makes the changes in memory. A concurrent reader may see some before the others.
+    /// Makes the changes in memory, of which any flushes must come first. A concurrent reader may see some before the others.
     ///
     /// All replicas must make the same calls in the same order, for a [repair](Reader::repair) goes by their number.
     pub fn write(&mut self, writes: Vec<Write>) {
         if self.dirty_bytes == 0 {
             self.dirty_since = Instant::now();
         }
-        for (key, record) in &writes {
-            if key.space == Space::All {
-                self.store.memtable.remove_all();
-                continue;
-            }
+        let flushed = Databases::flushed_by(&writes);
+        if !flushed.is_empty() {
+            self.store.memtable.remove_all(flushed);
+            flushed.iter().for_each(|it| self.store.is_used[it.index()].store(false, Relaxed));
+        }
+        for (key, record) in writes.iter().skip_while(|(key, _)| key.space == Space::All) {
             self.dirty_bytes += self.store.memtable.put(key, record.as_ref()) as u64;
+            if !key.database.is_zero() && key.space == Space::Data && record.is_some() {
+                self.store.is_used[key.database.index()].store(true, Relaxed);
+            }
             if key.space == Space::Deadline && record.is_some() {
-                self.store.earliest_ms.fetch_min(Due::in_entry(&key.name).0, SeqCst);
+                self.store.earliest_ms[key.database.index()].fetch_min(Due::in_entry(&key.name).0, SeqCst);
             }
         }
         self.store.memtable.end_write();
@@ -198,7 +204,8 @@ impl Writer {
         self.store
             .versions
             .install(staged.manifest(&self.store.file_manager).clone(), &self.store.memtable)?;
-        self.store.earliest_ms.store(0, SeqCst);
+        self.store.earliest_ms.iter().for_each(|ms| ms.store(0, SeqCst));
+        self.store.find_used_databases();
         self.mark_clean();
         Ok(())
     }

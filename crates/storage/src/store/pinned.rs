@@ -4,11 +4,11 @@ use std::cmp::Ordering;
 use std::path::Path;
 use std::sync::Arc;
 
-use skein_data::{Export, Exported, Key, Space, Write};
+use skein_data::{Export, Exported, Key, Section, Space, Write};
 use skein_env::fs;
 use skein_format::Checkpoint;
 
-use super::encoding::{self, SPACES, SortPrefix, TOMBSTONE};
+use super::encoding::{self, SortPrefix, TOMBSTONE};
 use super::manifest::Manifest;
 use super::merging_cursor::MergingCursor;
 use super::reader::Reader;
@@ -47,22 +47,22 @@ impl Pinned {
     /// The next rows of some slots. A later checkpoint can go on where this one has stopped.
     pub fn export(&self, export: &Export) -> Result<Exported, Error> {
         let (first, end) = (start_of(*export.slots.start()), start_of(*export.slots.end() + 1));
-        let after = export.after.as_ref().map(|key| (key, SortPrefix::of(key.space, &key.name)));
+        let after = export.after.as_ref().map(|key| (key, SortPrefix::of(key.section(), &key.name)));
         let mut cursors = Vec::new();
-        for space in SPACES.into_iter().filter(|&space| space != Space::Deadline) {
-            let from = after.map_or(first, |(key, prefix)| match space.cmp(&key.space) {
+        for section in self.manifest.used_sections().filter(|section| section.space != Space::Deadline) {
+            let from = after.map_or(first, |(key, prefix)| match section.cmp(&key.section()) {
                 Ordering::Less => start_of(slot_in(prefix) + 1),
                 Ordering::Equal => prefix,
                 Ordering::Greater => start_of(slot_in(prefix)),
             });
-            let mut cursor = MergingCursor::new(self.manifest.runs(space).to_vec(), space, from)?;
+            let mut cursor = MergingCursor::new(self.manifest.runs(section).to_vec(), section, from)?;
             while let Some(((key, prefix), row)) = after.zip(cursor.row())
-                && (space, row.prefix) == (key.space, prefix)
+                && (section, row.prefix) == (key.section(), prefix)
                 && *row.name() <= *key.name
             {
                 cursor.advance()?;
             }
-            cursors.push((space, cursor));
+            cursors.push((section, cursor));
         }
         let last_flush = self.manifest.record(&Key::all().deletion(), self.store.file_manager.folder())?;
         export.collect(
@@ -74,23 +74,23 @@ impl Pinned {
     /// The first row that counts in the lowest slot of any cursor.
     fn next_row(
         &self,
-        cursors: &mut [(Space, MergingCursor)],
+        cursors: &mut [(Section, MergingCursor)],
         end: SortPrefix,
         has_record: bool,
     ) -> Result<Option<Write>, Error> {
         loop {
             let slot_of = |cursor: &MergingCursor| cursor.row().map_or(u16::MAX, |row| slot_in(row.prefix));
-            let Some((space, cursor)) = cursors.iter_mut().min_by_key(|(_, cursor)| slot_of(cursor)) else {
+            let Some((section, cursor)) = cursors.iter_mut().min_by_key(|(_, cursor)| slot_of(cursor)) else {
                 return Ok(None);
             };
             let Some(row) = cursor.row().filter(|row| row.prefix < end) else { return Ok(None) };
-            let is_last_flush = *space == Space::Deletion && row.name().is_empty();
-            let is_forgotten = encoding::deadline_ms(row.value()) < self.checkpoint().floor(*space);
+            let is_last_flush = *section == Space::Deletion.into() && row.name().is_empty();
+            let is_forgotten = encoding::deadline_ms(row.value()) < self.checkpoint().floor(section.space);
             let mut write = None;
             if row.value() != TOMBSTONE && !is_forgotten && !is_last_flush {
                 let value = if has_record { row.value() } else { TOMBSTONE };
                 let record = encoding::decode_record(value, self.store.file_manager.folder())?;
-                write = Some((Key { space: *space, name: row.name().into() }, record));
+                write = Some((section.key(row.name()), record));
             }
             cursor.advance()?;
             if write.is_some() {

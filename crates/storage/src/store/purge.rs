@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use skein_data::Space;
+use skein_data::Section;
 
 use super::compaction::Compaction;
 use super::encoding::{SortPrefix, TOMBSTONE};
@@ -22,22 +22,22 @@ const DEAD_SHARE: u64 = 64;
 /// The table to purge and its position in the manifest.
 pub(super) struct Purge<'a> {
     manifest: &'a Manifest,
-    space: Space,
+    section: Section,
     run_at: usize,
     table: &'a Arc<Table>,
 }
 
 impl<'a> Purge<'a> {
     /// `None` if the manifest no longer has this table.
-    pub fn new(manifest: &'a Manifest, space: Space, number: u64) -> Option<Self> {
-        manifest.runs(space).iter().enumerate().find_map(|(run_at, run)| {
+    pub fn new(manifest: &'a Manifest, section: Section, number: u64) -> Option<Self> {
+        manifest.runs(section).iter().enumerate().find_map(|(run_at, run)| {
             let table = run.tables.iter().find(|table| table.file.number == number)?;
-            Some(Self { manifest, space, run_at, table })
+            Some(Self { manifest, section, run_at, table })
         })
     }
 
     pub fn run(&self) -> &Run {
-        &self.manifest.runs(self.space)[self.run_at]
+        &self.manifest.runs(self.section)[self.run_at]
     }
 
     /// Returns false if the table is worth rewriting, but what is alive in it takes more than `room_bytes`.
@@ -58,9 +58,9 @@ impl<'a> Purge<'a> {
         self.visit_live(store, |prefix, name, value| output.add(prefix, name, value).map(drop))?;
         output.finish_table()?;
         store.versions.commit_edit(|manifest| {
-            manifest.forget_deletes(self.space, manifest.sequence);
+            manifest.forget_deletes(self.section, manifest.sequence);
             manifest.repairs == self.manifest.repairs
-                && manifest.replace(self.space, self.run().id, self.table, output.run.tables)
+                && manifest.replace(self.section, self.run().id, self.table, output.run.tables)
         })?;
         Ok(true)
     }
@@ -71,20 +71,23 @@ impl<'a> Purge<'a> {
         store: &Store,
         mut visit: impl FnMut(SortPrefix, &[u8], &[u8]) -> Result<(), Error>,
     ) -> Result<u64, Error> {
-        let mut rules = Compaction::new(self.manifest, self.space, self.run_at..self.run_at + 1);
-        let mut cursor =
-            MergingCursor::new(vec![Run::new(vec![self.table.clone()])], self.space, SortPrefix::default())?;
+        let mut rules = Compaction::new(self.manifest, self.section, self.run_at..self.run_at + 1);
+        let mut cursor = MergingCursor::new(
+            vec![Run::new(vec![self.table.clone()])],
+            self.section,
+            SortPrefix::default(),
+        )?;
         let (newer, older) = (..self.run_at, self.run_at + 1..);
         let mut all_bytes = 0;
         while let Some(row) = cursor.row() {
             let (prefix, name) = (row.prefix, row.name());
             all_bytes += (name.len() + row.value().len()) as u64;
             if prefix >= self.run().first
-                && self.manifest.value_bytes(self.space, newer, prefix, name)?.is_none()
+                && self.manifest.value_bytes(self.section, newer, prefix, name)?.is_none()
             {
                 let value = if rules.is_dead(name, row.value(), store)? { TOMBSTONE } else { row.value() };
                 if value != TOMBSTONE
-                    || self.manifest.value_bytes(self.space, older.clone(), prefix, name)?.is_some()
+                    || self.manifest.value_bytes(self.section, older.clone(), prefix, name)?.is_some()
                 {
                     visit(prefix, name, value)?;
                 }

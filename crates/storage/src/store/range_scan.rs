@@ -1,9 +1,9 @@
 //! Range scans in key order, a bounded batch at a time. Call them from a background thread: the first after a flush
 //! [sorts the memtable](super::sorted_rows).
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use skein_data::{CURSOR_BITS_IN_SLOT, Due, SHORTEST_LEG, Space, Walk, WalkResult};
+use skein_data::{CURSOR_BITS_IN_SLOT, Database, Due, SHORTEST_LEG, Section, Space, Walk, WalkResult};
 use skein_env::sync::Mutex;
 
 use super::encoding::{self, SortPrefix, TOMBSTONE};
@@ -28,12 +28,12 @@ const MAX_DUE: usize = 512;
 const MAX_DUE_BYTES: usize = 1 << 20;
 
 /// The names, types and deadlines of a store's keys. It keeps the files that it needs from being deleted.
-pub struct KeySnapshot(SpaceView);
+pub struct KeySnapshot(SectionView);
 
-/// The rows of one space. If no write runs while it is made, they are those of one instant.
-struct SpaceView {
+/// The rows of one section. If no write runs while it is made, they are those of one instant.
+struct SectionView {
     reader: Reader,
-    space: Space,
+    section: Section,
     /// The memtable's rows: those that are sorted, and the newer ones. Only a scan sorts those, and not who makes the view.
     written: Mutex<(SortedRows, Option<Vec<u8>>)>,
     hiding: Hiding,
@@ -98,30 +98,30 @@ impl Reader {
     /// The next leg of a walk over the keys, which stops at the cursor `end` or before. It sees every
     /// [`write`](super::Writer::write) that has returned, and reports keys whose deadlines are not after `now_ms` as due.
     pub fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Result<WalkResult, Error> {
-        self.key_snapshot().walk(walk, end, now_ms, None)
+        self.key_snapshot(walk.database).walk(walk, end, now_ms, None)
     }
 
-    /// The keys as they are now. It may show a part of a [`write`](super::Writer::write) that runs meanwhile.
-    pub fn key_snapshot(&self) -> KeySnapshot {
-        KeySnapshot(self.view(Space::Data))
+    /// A database's keys as they are now. It may show a part of a [`write`](super::Writer::write) that runs meanwhile.
+    pub fn key_snapshot(&self, database: Database) -> KeySnapshot {
+        KeySnapshot(self.view(Space::Data.of(database)))
     }
 
-    fn view(&self, space: Space) -> SpaceView {
+    fn view(&self, section: Section) -> SectionView {
         // Read the memtable first: a flush publishes its runs before it drops its memtable.
         let memtable = &self.store.memtable;
-        let mut sorted = memtable.sorted.lock()[space as usize].clone();
+        let mut sorted = memtable.sorted.lock()[section].clone();
         let (unsorted, hiding) = loop {
-            match memtable.copy(space, &mut sorted.copied) {
+            match memtable.copy(section, &mut sorted.copied) {
                 Some(copy) => break copy,
                 None => sorted = SortedRows::default(),
             }
         };
-        SpaceView {
+        SectionView {
             reader: self.clone(),
-            space,
+            section,
             written: Mutex::new((sorted, Some(unsorted))),
             hiding,
-            runs: self.store.versions.manifest().runs(space).to_vec(),
+            runs: self.store.versions.manifest().runs(section).to_vec(),
         }
     }
 
@@ -132,14 +132,12 @@ impl Reader {
     /// entries that were struck are passed only once. Their number has no bound, so a caller that times reads can
     /// time each batch: what `begin` returns is dropped at the batch's end.
     pub fn due<T>(&self, now_ms: u64, most: usize, begin: impl Fn() -> T) -> Result<Vec<Due>, Error> {
-        let earliest_ms = &self.store.earliest_ms;
-        if earliest_ms.load(SeqCst) > now_ms {
-            return Ok(Vec::new());
-        }
-        // An entry that is written from here on lowers it again, whether this search sees it or not.
-        let from_ms = earliest_ms.swap(u64::MAX, SeqCst);
-        self.due_from(SortPrefix::at_time(from_ms), now_ms, most, begin)
-            .inspect_err(|_| _ = earliest_ms.fetch_min(from_ms, SeqCst))
+        self.due_in_any(now_ms, most, |database, earliest_ms| {
+            // An entry that is written from here on lowers it again, whether this search sees it or not.
+            let from_ms = earliest_ms.swap(u64::MAX, SeqCst);
+            self.due_from(database, SortPrefix::at_time(from_ms), now_ms, most, &begin)
+                .inspect_err(|_| _ = earliest_ms.fetch_min(from_ms, SeqCst))
+        })
     }
 
     /// Goes on where [`due`](Self::due) or this has found `last`. It leaves out the rare entries that have the same sort prefix.
@@ -150,44 +148,67 @@ impl Reader {
         most: usize,
         begin: impl Fn() -> T,
     ) -> Result<Vec<Due>, Error> {
-        let SortPrefix(last) = SortPrefix::of(Space::Deadline, &last.entry().name);
-        self.due_from(SortPrefix(last + 1), now_ms, most, begin)
+        let from = SortPrefix(place_of(last).0 + 1);
+        self.due_in_any(now_ms, most, |database, _| self.due_from(database, from, now_ms, most, &begin))
+    }
+
+    /// The first `most` of what `search` finds in the databases in which anything may be due.
+    fn due_in_any(
+        &self,
+        now_ms: u64,
+        most: usize,
+        search: impl Fn(Database, &AtomicU64) -> Result<Vec<Due>, Error>,
+    ) -> Result<Vec<Due>, Error> {
+        let mut due = Vec::new();
+        for (database, earliest_ms) in Database::all().zip(&self.store.earliest_ms) {
+            if earliest_ms.load(SeqCst) <= now_ms {
+                due.append(&mut search(database, earliest_ms)?);
+            }
+        }
+        due.sort_by_cached_key(place_of);
+        due.truncate(most);
+        Ok(due)
     }
 
     fn due_from<T>(
         &self,
+        database: Database,
         mut from: SortPrefix,
         now_ms: u64,
         most: usize,
         begin: impl Fn() -> T,
     ) -> Result<Vec<Due>, Error> {
-        let earliest_ms = &self.store.earliest_ms;
+        let earliest_ms = &self.store.earliest_ms[database.index()];
         let (mut due, mut wants_more) = (Vec::new(), true);
         while wants_more && from < SortPrefix::END {
             let _batch = begin();
-            from = self.view(Space::Deadline).scan_batch([from, SortPrefix::END], MAX_ROWS, |entry, _| {
-                let (deadline_ms, name) = Due::in_entry(entry);
-                earliest_ms.fetch_min(deadline_ms, SeqCst);
-                wants_more &= deadline_ms <= now_ms && due.len() < most;
-                due.extend(wants_more.then(|| Due { deadline_ms, name: name.into() }));
-                Ok(wants_more)
-            })?;
+            from = self.view(Space::Deadline.of(database)).scan_batch(
+                [from, SortPrefix::END],
+                MAX_ROWS,
+                |entry, _| {
+                    let (deadline_ms, name) = Due::in_entry(entry);
+                    earliest_ms.fetch_min(deadline_ms, SeqCst);
+                    wants_more &= deadline_ms <= now_ms && due.len() < most;
+                    due.extend(wants_more.then(|| Due { deadline_ms, key: database.key(name) }));
+                    Ok(wants_more)
+                },
+            )?;
         }
         Ok(due)
     }
 
     /// False only if the last call of [`due`](Self::due) found the expiry index empty, and nothing has been entered since.
     pub fn has_deadlines(&self) -> bool {
-        self.store.earliest_ms.load(SeqCst) < u64::MAX
+        self.store.earliest_ms.iter().any(|ms| ms.load(SeqCst) < u64::MAX)
     }
 }
 
-impl SpaceView {
+impl SectionView {
     fn sorted_rows(&self) -> SortedRows {
         let (sorted, unsorted) = &mut *self.written.lock();
         if let Some(rows) = unsorted.take() {
-            sorted.add(self.space, rows);
-            self.reader.store.memtable.sorted.lock()[self.space as usize] = sorted.clone();
+            sorted.add(self.section, rows);
+            self.reader.store.memtable.sorted.lock()[self.section] = sorted.clone();
         }
         sorted.clone()
     }
@@ -201,7 +222,7 @@ impl SpaceView {
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
     ) -> Result<SortPrefix, Error> {
         let (sorted, mut disk) =
-            (self.sorted_rows(), MergingCursor::new(self.runs.clone(), self.space, from)?);
+            (self.sorted_rows(), MergingCursor::new(self.runs.clone(), self.section, from)?);
         let mut memtable = sorted.from(from).peekable();
         let (mut seen_rows, mut seen_bytes) = (0, 0);
         loop {
@@ -224,6 +245,11 @@ impl SpaceView {
             }
         }
     }
+}
+
+/// Where its entry sorts, which does not depend on the database.
+fn place_of(due: &Due) -> SortPrefix {
+    SortPrefix::of(Space::Deadline.into(), &due.entry().name)
 }
 
 fn grain_after(prefix: SortPrefix) -> SortPrefix {

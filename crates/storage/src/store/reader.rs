@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_data::{Key, Record, Space};
+use skein_data::{Database, Databases, Key, Record, Space};
 use smallvec::SmallVec;
 
 use super::burst::Burst;
@@ -103,7 +103,7 @@ impl Reader {
             for hint in hints.drain(..) {
                 if let Some(key) = hint.prefetch_row(burst) {
                     let hash = encoding::key_hash(&key.name, manifest.seed);
-                    manifest.groups(key.space).iter().for_each(|group| group.prefetch(hash, burst));
+                    manifest.groups(key.section()).iter().for_each(|group| group.prefetch(hash, burst));
                     on_disk.push((key, hash));
                 }
             }
@@ -128,6 +128,11 @@ impl Reader {
     /// Starts reading `key`'s block in the background, so that one thread can have many reads in flight.
     pub fn read_ahead(&self, key: &Key) {
         drop(self.look(key, ReadMode::ReadAhead, |_| ()));
+    }
+
+    /// The databases besides database 0 that may have keys. One whose keys have been deleted counts until it is flushed or compacted.
+    pub fn used_databases(&self) -> Databases {
+        Database::numbered().filter(|it| self.store.is_used[it.index()].load(Relaxed)).collect()
     }
 
     /// The log index of the last durable checkpoint.

@@ -9,7 +9,7 @@
 //! run, which wins; and any other key has had one value all that time. The peer picks a number in that window which it
 //! can still show: any since its last checkpoint, for memory keeps every version, or else one between two of its runs.
 //!
-//! Rows that vanish without a trace would spoil this on either side, so a manifest has a **horizon** for each space, and
+//! Rows that vanish without a trace would spoil this on either side, so a manifest has a **horizon** for each section, and
 //! no number below that is used.
 //!
 //! A block of a small run spans many keys, so a peer sends only those written since the run began, and reads none of its
@@ -31,9 +31,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Due, Key, Scratch, Space};
+use skein_data::{Due, Key, Scratch, Section, Space};
 
-use super::encoding::{self, Bounds, SPACES, SortKey, TOMBSTONE};
+use super::encoding::{self, Bounds, SECTIONS, SortKey, TOMBSTONE};
 use super::gaps::{self, Gaps};
 use super::manifest::Manifest;
 use super::reader::Reader;
@@ -48,7 +48,8 @@ pub const MAX_PATCH_BYTES: usize = 64 << 20;
 /// What is asked of a peer.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Request {
-    space: Space,
+    #[serde(rename = "space")]
+    section: Section,
     bounds: Bounds,
     /// Keys that have not been written after this may be left out.
     since: u64,
@@ -85,7 +86,7 @@ pub struct Repairs {
 /// A damaged table and its position in the manifest.
 struct DamagedTable<'a> {
     manifest: &'a Manifest,
-    space: Space,
+    section: Section,
     /// Its run, and then the older ones.
     runs: &'a [Run],
     table: &'a Arc<Table>,
@@ -110,21 +111,22 @@ impl Reader {
         mut ask: impl FnMut(usize, &[u8]) -> Option<Vec<u8>>,
     ) -> Result<Repairs, Error> {
         let (manifest, mut repairs) = (self.store.versions.manifest(), Repairs::default());
-        let (mut patched, mut waiting_spaces) = (Vec::new(), BTreeSet::new());
+        let (mut patched, mut waiting_sections) = (Vec::new(), BTreeSet::new());
         for damaged_table in manifest.damaged() {
             let unpatched = |hole: &Hole| damaged_table.patches(hole).is_none();
-            let diagnosis = damaged_table.table.diagnose(damaged_table.space, unpatched);
+            let diagnosis = damaged_table.table.diagnose(damaged_table.section, unpatched);
             for hole in diagnosis.holes.iter().filter(|hole| unpatched(hole)) {
                 damaged_table.fetch(&self.store, hole, peers, &mut ask, &mut repairs);
             }
             let patches: Option<Vec<_>> =
                 diagnosis.holes.iter().map(|hole| damaged_table.patches(hole)).collect();
-            waiting_spaces.extend(patches.is_none().then_some(damaged_table.space));
+            waiting_sections.extend(patches.is_none().then_some(damaged_table.section));
             patched.extend(patches.map(|patches| (damaged_table, diagnosis, patches)));
         }
         // A local patch raises the horizon to the last checkpoint, where no peer may ever come. So the other holes go first.
         let is_local = |patches: &[Arc<[Patch]>]| all_of(patches).any(|patch| patch.is_local);
-        patched.retain(|(table, _, patches)| !is_local(patches) || !waiting_spaces.contains(&table.space));
+        patched
+            .retain(|(table, _, patches)| !is_local(patches) || !waiting_sections.contains(&table.section));
         patched.sort_by_key(|(.., patches)| is_local(patches));
         // Only now, because lookups wait for the patches and this takes long.
         for (damaged_table, diagnosis, patches) in patched {
@@ -153,7 +155,7 @@ impl Reader {
         request: &[u8],
         replay: impl FnOnce(Range<u64>) -> Option<Scratch>,
     ) -> Vec<u8> {
-        let request = files::unseal(request).filter(|request: &Request| SPACES.contains(&request.space));
+        let request = files::unseal(request).filter(|request: &Request| SECTIONS.contains(&request.section));
         let reply = request.and_then(|request| {
             let (now, least) = (self.store.memtable.sequence(), request.window[0]);
             if least <= now {
@@ -162,7 +164,9 @@ impl Reader {
             // What was written before the damaged run began is not in the hole, so it does not matter if that is unknown.
             let scratch = replay(request.since.saturating_sub(now)..least - now)?;
             let request = Request { window: [now; 2], ..request };
-            let mut patch = if request.space.is_flushed() && scratch.written.contains_key(&Key::all()) {
+            let mut patch = if request.section.space.is_flushed()
+                && scratch.written.contains_key(&request.section.database.all_keys())
+            {
                 Patch { since: None, ..Patch::default() }
             } else if request.since >= now {
                 Patch { since: Some(request.since), ..Patch::default() }
@@ -170,15 +174,15 @@ impl Reader {
                 let Reply::Patch(patch) = self.store.read_range(&request) else { return None };
                 patch
             };
-            for (key, record) in scratch.written.iter().filter(|(key, _)| key.space == request.space) {
-                let (key, mut value) = (SortKey::of(key.space, &key.name), Vec::new());
+            for (key, record) in scratch.written.iter().filter(|(key, _)| key.section() == request.section) {
+                let (key, mut value) = (SortKey::of(key.section(), &key.name), Vec::new());
                 if request.bounds.contains(&key) {
                     record.iter().for_each(|record| encoding::encode_record(record, &mut value));
                     patch.rows.insert(key, value);
                 }
             }
-            let is_in_range = |owner: &&Key| gaps::may_cover(request.space, &request.bounds, owner);
-            patch.gaps.owners.extend(scratch.unknown_in(request.space).filter(is_in_range).cloned());
+            let is_in_range = |owner: &&Key| gaps::may_cover(request.section, &request.bounds, owner);
+            patch.gaps.owners.extend(scratch.unknown_in(request.section).filter(is_in_range).cloned());
             Some(Reply::Patch(Patch { sequence: least, ..patch }))
         });
         files::seal(&reply.unwrap_or(Reply::Later))
@@ -192,30 +196,30 @@ fn all_of(patches: &[Arc<[Patch]>]) -> impl Iterator<Item = &Patch> {
 
 impl Store {
     fn read_range(&self, request: &Request) -> Reply {
-        let Request { space, ref bounds, since, window: [least, most] } = *request;
+        let Request { section, ref bounds, since, window: [least, most] } = *request;
         let (mut rows, mut gaps) = (BTreeMap::new(), Gaps::default());
         let (manifest, sequence, hides_runs) = self.versions.hold(|manifest| {
             // Every later run would add its keys in the range to the patch, and there may be over a hundred.
-            let early = manifest.first_shown(space, least.max(manifest.horizon(space)));
+            let early = manifest.first_shown(section, least.max(manifest.horizon(section)));
             let enough = if early < manifest.sequence { early } else { self.memtable.sequence() };
-            let sequence = manifest.last_shown(space, most.min(enough));
+            let sequence = manifest.last_shown(section, most.min(enough));
             let hides_runs = match sequence <= manifest.sequence {
                 true => Some(false),
-                false => self.memtable.history(space, [manifest.sequence, sequence], |row| {
-                    let key = SortKey::of(space, row.name);
+                false => self.memtable.history(section, [manifest.sequence, sequence], |row| {
+                    let key = SortKey::of(section, row.name);
                     rows.extend(bounds.contains(&key).then(|| (key, row.value.to_vec())));
                 }),
             };
             (manifest, sequence, hides_runs)
         });
         let Some(hides_runs) = hides_runs else { return Reply::Later };
-        if sequence < least.max(manifest.horizon(space)) {
+        if sequence < least.max(manifest.horizon(section)) {
             return if most < manifest.sequence { Reply::Unable } else { Reply::Later };
         }
         // Beyond this horizon every deleted key still has its row, so the older runs need not be read.
-        let wanted_since = Some(since).filter(|&since| since >= manifest.deletes_horizon(space));
+        let wanted_since = Some(since).filter(|&since| since >= manifest.deletes_horizon(section));
         // After a `FLUSHALL` memory has all records, but no row for a key that it removed.
-        let runs = if hides_runs { &[] } else { manifest.runs(space) };
+        let runs = if hides_runs { &[] } else { manifest.runs(section) };
         let mut since = wanted_since.filter(|_| !hides_runs).map(|since| since.min(manifest.sequence));
         let mut bytes: usize = rows.iter().map(|(key, value)| key.name.len() + value.len()).sum();
         let is_wanted = |run: &&Run| run.until <= sequence && Some(run.until) > wanted_since;
@@ -229,7 +233,7 @@ impl Store {
             let (intact, holes) = run.split_at_holes(bounds);
             gaps.ranges.extend(holes);
             for bounds in &intact {
-                match run.scan(space, bounds, Direction::Ascending, &mut take) {
+                match run.scan(section, bounds, Direction::Ascending, &mut take) {
                     Ok(ControlFlow::Continue(())) => {}
                     Ok(ControlFlow::Break(())) => return Reply::Unable,
                     Err(_) => return Reply::Later,
@@ -246,28 +250,28 @@ impl Store {
 
 impl Manifest {
     /// The greatest sequence number up to `most` that does not fall inside a run.
-    fn last_shown(&self, space: Space, mut most: u64) -> u64 {
-        while let Some(run) = self.runs(space).iter().find(|run| run.since < most && most < run.until) {
+    fn last_shown(&self, section: Section, mut most: u64) -> u64 {
+        while let Some(run) = self.runs(section).iter().find(|run| run.since < most && most < run.until) {
             most = run.since;
         }
         most
     }
 
     /// The least sequence number from `least` on that does not fall inside a run.
-    fn first_shown(&self, space: Space, mut least: u64) -> u64 {
-        while let Some(run) = self.runs(space).iter().find(|run| run.since < least && least < run.until) {
+    fn first_shown(&self, section: Section, mut least: u64) -> u64 {
+        while let Some(run) = self.runs(section).iter().find(|run| run.since < least && least < run.until) {
             least = run.until;
         }
         least
     }
 
-    /// Within a space the oldest come first, for the repair of a newer one may have to read them.
+    /// Within a section the oldest come first, for the repair of a newer one may have to read them.
     fn damaged(&self) -> impl Iterator<Item = DamagedTable<'_>> {
-        SPACES.into_iter().flat_map(move |space| {
-            let runs = self.runs(space);
+        SECTIONS.into_iter().flat_map(move |section| {
+            let runs = self.runs(section);
             (0..runs.len()).rev().flat_map(move |at| {
                 let damaged = runs[at].tables.iter().filter(|table| table.damage().is_some());
-                damaged.map(move |table| DamagedTable { manifest: self, space, runs: &runs[at..], table })
+                damaged.map(move |table| DamagedTable { manifest: self, section, runs: &runs[at..], table })
             })
         })
     }
@@ -285,10 +289,10 @@ impl Manifest {
         let (Some(damaged_table), Some(diagnosis)) = (damaged_table, table.diagnosis()) else {
             return Err(error);
         };
-        let key = SortKey::of(key.space, &key.name);
+        let key = SortKey::of(key.section(), &key.name);
         if let Some(hole) = diagnosis.holes.iter().find(|hole| hole.bounds.contains(&key)) {
             let patches = damaged_table.patches(hole).unwrap_or_default();
-            let patch = patches.iter().find(|patch| !patch.gaps.contains(damaged_table.space, &key));
+            let patch = patches.iter().find(|patch| !patch.gaps.contains(damaged_table.section, &key));
             let patch = patch.filter(|patch| patch.sequence <= sequence).ok_or(error)?;
             return Ok(patch
                 .rows
@@ -302,7 +306,7 @@ impl Manifest {
             found = Some(value);
             ControlFlow::Break(())
         };
-        let scanned = table.scan(damaged_table.space, &bounds, Direction::Ascending, &mut take);
+        let scanned = table.scan(damaged_table.section, &bounds, Direction::Ascending, &mut take);
         scanned.inspect_err(|_| table.forget_diagnosis()).map(|_| found)
     }
 }
@@ -310,7 +314,7 @@ impl Manifest {
 impl DamagedTable<'_> {
     /// The least sequence number that can stand in for a hole.
     fn least_sequence(&self) -> u64 {
-        self.runs[0].until.max(self.manifest.horizon(self.space))
+        self.runs[0].until.max(self.manifest.horizon(self.section))
     }
 
     /// The hole's patches, if they are all still good.
@@ -329,7 +333,7 @@ impl DamagedTable<'_> {
     ) {
         let (run, window) = (&self.runs[0], [self.least_sequence(), store.memtable.sequence()]);
         let request = files::seal(&Request {
-            space: self.space,
+            section: self.section,
             bounds: hole.bounds.clone(),
             since: run.since,
             window,
@@ -344,7 +348,7 @@ impl DamagedTable<'_> {
                     if patch.gaps.is_empty() {
                         patches.clear();
                     }
-                    missing = missing.shared_with(&patch.gaps, self.space);
+                    missing = missing.shared_with(&patch.gaps, self.section);
                     patches.push(Patch { run: run.id, ..patch });
                     if missing.is_empty() {
                         *hole.patches.lock() = Some(patches.into());
@@ -356,7 +360,7 @@ impl DamagedTable<'_> {
             }
         }
         let is_missing = |key: &SortKey| {
-            hole.bounds.contains(key) && patches.iter().all(|patch| patch.gaps.contains(self.space, key))
+            hole.bounds.contains(key) && patches.iter().all(|patch| patch.gaps.contains(self.section, key))
         };
         if missing.ranges.is_empty()
             && let Some(local) = self.local_patch(store, &missing.owners, is_missing)
@@ -380,12 +384,12 @@ impl DamagedTable<'_> {
         owners: &BTreeSet<Key>,
         is_missing: impl Fn(&SortKey) -> bool,
     ) -> Option<Patch> {
-        let (&Self { manifest, space, .. }, run) = (self, &self.runs[0]);
-        let at = manifest.runs(space).len() - self.runs.len();
+        let (&Self { manifest, section, .. }, run) = (self, &self.runs[0]);
+        let at = manifest.runs(section).len() - self.runs.len();
         let (mut rows, mut since) = (BTreeMap::new(), run.since);
         for owner in owners {
             let record = || manifest.record(owner, store.file_manager.folder()).ok();
-            let in_use = match space {
+            let in_use = match section.space {
                 Space::Data => vec![owner.clone()],
                 Space::Deletion => vec![owner.deletion()],
                 Space::Page => match record()?.as_ref().and_then(|record| record.value.collection()) {
@@ -393,16 +397,16 @@ impl DamagedTable<'_> {
                     None => Vec::new(),
                 },
                 Space::Deadline => {
-                    let entry = |deadline_ms| Due { deadline_ms, name: owner.name.clone() }.entry();
+                    let entry = |deadline_ms| Due { deadline_ms, key: owner.clone() }.entry();
                     Vec::from_iter(record()?.and_then(|record| record.deadline_ms).map(entry))
                 }
                 Space::Token | Space::Element | Space::All => return None,
             };
             for key in in_use {
-                let sort_key = SortKey::of(space, &key.name);
+                let sort_key = SortKey::of(section, &key.name);
                 let has_row = |runs| {
                     manifest
-                        .value_bytes(space, runs, sort_key.prefix, &key.name)
+                        .value_bytes(section, runs, sort_key.prefix, &key.name)
                         .ok()
                         .map(|row| row.is_some())
                 };
@@ -413,7 +417,7 @@ impl DamagedTable<'_> {
                 if has_row(0..at)? {
                     let found = manifest.get(&key, manifest.sequence, ReadMode::Wait, <[u8]>::to_vec);
                     value = LookupError::after_waiting(found).ok()?;
-                } else if space == Space::Deadline {
+                } else if section.space == Space::Deadline {
                     encoding::encode_record(&Due::entry_record(), &mut value);
                     // Nothing proves that this run is where it was written.
                     since = 0;
@@ -433,7 +437,7 @@ impl DamagedTable<'_> {
         for (hole, patches) in diagnosis.holes.iter().zip(patches) {
             for (at, patch) in patches.iter().enumerate() {
                 let counts = |key: &SortKey| {
-                    patches.iter().position(|patch| !patch.gaps.contains(self.space, key)) == Some(at)
+                    patches.iter().position(|patch| !patch.gaps.contains(self.section, key)) == Some(at)
                 };
                 // What the patch does not have must not show through from below.
                 for run in self.runs[1..].iter().filter(|_| patch.since.is_none()) {
@@ -441,7 +445,7 @@ impl DamagedTable<'_> {
                         patched.extend(counts(&key).then(|| (key, TOMBSTONE.to_vec())));
                         ControlFlow::Continue(())
                     };
-                    _ = run.scan(self.space, &hole.bounds, Direction::Ascending, hide)?;
+                    _ = run.scan(self.section, &hole.bounds, Direction::Ascending, hide)?;
                 }
                 patched.extend(patch.rows.clone().into_iter().filter(|(key, _)| counts(key)));
             }
@@ -455,7 +459,7 @@ impl DamagedTable<'_> {
         let mut add = |(key, value): OwnedRow| output.add(key.prefix, &key.name, &value).map(drop);
         let mut patched = patched.into_iter().peekable();
         for &block in &diagnosis.intact {
-            let rows = self.table.rows(self.space, block).inspect_err(|_| self.table.forget_diagnosis())?;
+            let rows = self.table.rows(self.section, block).inspect_err(|_| self.table.forget_diagnosis())?;
             std::iter::from_fn(|| patched.next_if(|(key, _)| *key < rows[0].0)).try_for_each(&mut add)?;
             rows.into_iter().try_for_each(&mut add)?;
         }
@@ -464,20 +468,20 @@ impl DamagedTable<'_> {
         output.run.tables.iter().try_for_each(|table| table.verify(|_| ()))?;
 
         store.versions.commit_edit(|manifest| {
-            if all_of(patches).any(|patch| patch.sequence < manifest.horizon(self.space)) {
+            if all_of(patches).any(|patch| patch.sequence < manifest.horizon(self.section)) {
                 return false;
             }
             manifest.repairs += 1;
             for patch in all_of(patches) {
-                manifest.raise_horizon(self.space, patch.sequence);
+                manifest.raise_horizon(self.section, patch.sequence);
                 if patch.since.is_none() {
-                    manifest.forget_deletes(self.space, self.runs[0].until);
+                    manifest.forget_deletes(self.section, self.runs[0].until);
                 }
-                for run in manifest.runs_mut(self.space).iter_mut().filter(|run| run.id == patch.run) {
+                for run in manifest.runs_mut(self.section).iter_mut().filter(|run| run.id == patch.run) {
                     run.since = run.since.min(patch.since.unwrap_or(0));
                 }
             }
-            manifest.replace(self.space, self.runs[0].id, self.table, output.run.tables)
+            manifest.replace(self.section, self.runs[0].id, self.table, output.run.tables)
         })
     }
 }

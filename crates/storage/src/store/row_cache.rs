@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use super::burst::Burst;
+use super::encoding;
 use super::index::Index;
 use super::rows::Hashed;
 
@@ -19,7 +20,7 @@ const MAX_SECOND_CHANCES: usize = 8;
 /// bytes after its value, and then the name and the value.
 const HEAD_BYTES: usize = 13;
 const VALUE_LENGTH: Range<usize> = 4..8;
-const SPACE: usize = 10;
+const SECTION: usize = 10;
 const WAS_READ: usize = 11;
 const UNUSED: usize = 12;
 
@@ -98,8 +99,8 @@ impl RowCache {
         let mut head = [0; HEAD_BYTES];
         head[..VALUE_LENGTH.start].copy_from_slice(&key.hash.to_le_bytes());
         head[VALUE_LENGTH].copy_from_slice(&(value.len() as u32).to_le_bytes());
-        head[VALUE_LENGTH.end..SPACE].copy_from_slice(&name_bytes.to_le_bytes());
-        (head[SPACE], head[UNUSED]) = (key.key.space as u8, SPARE_BYTES as u8);
+        head[VALUE_LENGTH.end..SECTION].copy_from_slice(&name_bytes.to_le_bytes());
+        (head[SECTION], head[UNUSED]) = (encoding::index_of(key.key.section()) as u8, SPARE_BYTES as u8);
         self.index.insert(key.hash, self.gap.start as u32, |_| false);
         for piece in [&head, name, value] {
             self.ring[self.gap.start..][..piece.len()].copy_from_slice(piece);
@@ -118,7 +119,7 @@ impl RowCache {
     #[inline]
     fn find(&self, key: Hashed<'_>) -> Option<usize> {
         let is_it = |start: u32| {
-            self.ring[start as usize + SPACE] == key.key.space as u8
+            self.ring[start as usize + SECTION] == encoding::index_of(key.key.section()) as u8
                 && self.ring[Layout::at(start as usize, &self.ring).name] == *key.key.name
         };
         self.index.find(key.hash, is_it).map(|start| start as usize)

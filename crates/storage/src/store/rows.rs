@@ -3,10 +3,10 @@
 //! Copying rows into one buffer costs less than allocating for each, frees them all at once, makes their
 //! size exact, and keeps no network buffer alive through a slice of it.
 
-use skein_data::{Key, Space, Warm};
+use skein_data::{Databases, Key, Section, Warm};
 
 use super::burst::{Burst, LINE_BYTES};
-use super::encoding::{HEADER_BYTES, SPACES};
+use super::encoding::{self, HEADER_BYTES, SECTIONS};
 use super::index::Index;
 
 /// A row begins with its space, its name's length, its value's length and its sequence number.
@@ -25,7 +25,7 @@ pub(super) struct Hashed<'a> {
 
 /// A key and its encoded record.
 pub(super) struct Row<'a> {
-    pub space: Space,
+    pub section: Section,
     pub name: &'a [u8],
     pub value: &'a [u8],
     /// The low bits of the sequence number of its write.
@@ -37,8 +37,8 @@ pub(super) struct Rows {
     index: Index,
     /// Rows are only appended. One that is replaced or removed stays, unindexed.
     buffer: Vec<u8>,
-    /// All keys were removed before these rows were written, so of anything older only the tokens count.
-    pub hides_older: bool,
+    /// The databases that were flushed before these rows were written, so that of anything older only their tokens count.
+    pub flushed: Databases,
 }
 
 impl Rows {
@@ -78,7 +78,7 @@ impl Rows {
     #[inline]
     pub fn put(&mut self, key: Hashed<'_>, sequence: u64, encode: impl FnOnce(&mut Vec<u8>)) -> &[u8] {
         let Self { index, buffer, .. } = self;
-        let (start, mut head) = (buffer.len(), [key.key.space as u8; HEAD_BYTES]);
+        let (start, mut head) = (buffer.len(), [encoding::index_of(key.key.section()) as u8; HEAD_BYTES]);
         head[1..VALUE_LENGTH.start].copy_from_slice(&(key.key.name.len() as u32).to_le_bytes());
         head[VALUE_LENGTH.end..].copy_from_slice(&(sequence as u32).to_le_bytes());
         buffer.extend_from_slice(&head);
@@ -102,19 +102,19 @@ impl Rows {
     pub fn clear(&mut self) {
         self.index.clear();
         self.buffer.clear();
-        self.hides_older = false;
+        self.flushed = Databases::default();
     }
 
-    /// Removes all rows but the tokens, and hides older ones.
-    pub fn remove_all(&mut self) {
-        let old = std::mem::replace(self, Self { hides_older: true, ..Self::default() });
-        for (hash, row) in old.index.iter().map(|(hash, offset)| (hash, old.row(offset))) {
-            if !row.space.is_flushed() {
-                let key = Key { space: row.space, name: row.name.into() };
-                self.put(Hashed { key: &key, hash }, row.sequence.into(), |buffer| {
-                    buffer.extend_from_slice(row.value)
-                });
-            }
+    /// Removes the rows of these databases but the tokens, and hides older ones. The others keep their former versions, for repairs.
+    pub fn remove_all(&mut self, flushed: Databases, hash_of: impl Fn(&Key) -> u32) {
+        let emptied =
+            Self { flushed: self.flushed.iter().chain(flushed.iter()).collect(), ..Self::default() };
+        let old = std::mem::replace(self, emptied);
+        for (row, _) in Row::all_in(&old.buffer).filter(|(row, _)| !flushed.empties(row.section)) {
+            let key = row.section.key(row.name);
+            self.put(Hashed { key: &key, hash: hash_of(&key) }, row.sequence.into(), |buffer| {
+                buffer.extend_from_slice(row.value)
+            });
         }
     }
 
@@ -123,11 +123,11 @@ impl Rows {
         self.buffer.len()
     }
 
-    /// Appends the rows of `space` that were put after the first `skipped_bytes` to a buffer, the oldest first. Of each value it
+    /// Appends the rows of `section` that were put after the first `skipped_bytes` to a buffer, the oldest first. Of each value it
     /// keeps only the [header](super::encoding::HEADER_BYTES).
-    pub fn copy(&self, space: Space, skipped_bytes: usize, buffer: &mut Vec<u8>) {
+    pub fn copy(&self, section: Section, skipped_bytes: usize, buffer: &mut Vec<u8>) {
         let rest = self.buffer.get(skipped_bytes..).unwrap_or_default();
-        for (row, bytes) in Row::all_in(rest).filter(|(row, _)| row.space == space) {
+        for (row, bytes) in Row::all_in(rest).filter(|(row, _)| row.section == section) {
             let (start, value_bytes) = (buffer.len(), row.value.len().min(HEADER_BYTES));
             buffer.extend_from_slice(&bytes[..HEAD_BYTES + row.name.len() + value_bytes]);
             buffer[start..][VALUE_LENGTH].copy_from_slice(&(value_bytes as u32).to_le_bytes());
@@ -164,7 +164,7 @@ impl<'a> Row<'a> {
             |at: usize| u32::from_le_bytes([head[at], head[at + 1], head[at + 2], head[at + 3]]) as usize;
         let (name, rest) = rest.split_at(length(1));
         Self {
-            space: SPACES[usize::from(head[0])],
+            section: SECTIONS[usize::from(head[0])],
             name,
             value: &rest[..length(5)],
             sequence: length(9) as u32,
@@ -185,6 +185,6 @@ impl Hashed<'_> {
     #[inline]
     fn is_at(self, offset: u32, buffer: &[u8]) -> bool {
         let row = Row::first_in(&buffer[offset as usize..]);
-        row.space == self.key.space && *row.name == *self.key.name
+        row.section == self.key.section() && *row.name == *self.key.name
     }
 }

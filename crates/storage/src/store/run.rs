@@ -3,7 +3,7 @@
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
-use skein_data::Space;
+use skein_data::Section;
 
 use super::encoding::{self, Bounds, SortKey, SortPrefix};
 use super::filter::Member;
@@ -57,7 +57,7 @@ impl Run {
     /// Calls `visit` with the rows within `bounds`, until it breaks.
     pub fn scan(
         &self,
-        space: Space,
+        section: Section,
         bounds: &Bounds,
         direction: Direction,
         mut visit: impl FnMut(OwnedRow) -> ControlFlow<()>,
@@ -68,7 +68,7 @@ impl Run {
         while let Some(table) =
             if direction == Direction::Ascending { tables.next() } else { tables.next_back() }
         {
-            if table.scan(space, bounds, direction, &mut visit)?.is_break() {
+            if table.scan(section, bounds, direction, &mut visit)?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
         }
@@ -92,14 +92,14 @@ impl Run {
     }
 
     /// Reads all its keys into its filter, if it has one, for as long as `goes_on` says so.
-    pub fn load_filter(&self, space: Space, seed: u64, goes_on: impl Fn() -> bool) -> Result<(), Error> {
+    pub fn load_filter(&self, section: Section, seed: u64, goes_on: impl Fn() -> bool) -> Result<(), Error> {
         let Some(member) = &self.member else { return Ok(()) };
         let mut hashes = Vec::new();
         for table in &self.tables {
             if !goes_on() {
                 return Ok(());
             }
-            let mut cursor = Cursor::at(vec![table.clone()], space, SortPrefix::default())?;
+            let mut cursor = Cursor::at(vec![table.clone()], section, SortPrefix::default())?;
             while let Some(row) = &mut cursor {
                 hashes.push(encoding::key_hash(row.name(), seed));
                 if !row.advance()? {

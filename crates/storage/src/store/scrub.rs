@@ -5,7 +5,7 @@ use std::sync::Arc;
 use skein_env::thread;
 use skein_env::time::{Duration, Instant};
 
-use super::encoding::SPACES;
+use super::encoding::SECTIONS;
 use super::reader::Reader;
 use super::run::RunWriter;
 use super::table::Table;
@@ -59,21 +59,23 @@ impl Reader {
         if versions.is_reclaiming() || !files::free_bytes(file_manager.folder()).into_iter().all(has_room) {
             return Ok(());
         }
-        let found = SPACES.into_iter().find_map(|space| {
+        let found = SECTIONS.into_iter().find_map(|section| {
             let manifest = versions.manifest();
-            let run =
-                manifest.runs(space).iter().find(|run| run.tables.iter().any(|it| Arc::ptr_eq(it, table)))?;
-            Some((space, run.id, RunWriter::new(file_manager, manifest.seed, run.bytes())))
+            let run = manifest
+                .runs(section)
+                .iter()
+                .find(|run| run.tables.iter().any(|it| Arc::ptr_eq(it, table)))?;
+            Some((section, run.id, RunWriter::new(file_manager, manifest.seed, run.bytes())))
         });
-        let Some((space, run, mut output)) = found else { return Ok(()) };
+        let Some((section, run, mut output)) = found else { return Ok(()) };
         for block in table.blocks() {
-            for (key, value) in table.rows(space, block)? {
+            for (key, value) in table.rows(section, block)? {
                 output.add(key.prefix, &key.name, &value)?;
             }
         }
         output.finish_table()?;
         output.run.tables.iter().try_for_each(|table| table.verify(|_| ()))?;
-        versions.commit_edit(|manifest| manifest.replace(space, run, table, output.run.tables)).map(drop)
+        versions.commit_edit(|manifest| manifest.replace(section, run, table, output.run.tables)).map(drop)
     }
 }
 

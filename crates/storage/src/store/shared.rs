@@ -3,6 +3,8 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use skein_data::{Database, Space};
+
 use super::manifest::Manifest;
 use super::memtable::Memtable;
 use super::table::FileManager;
@@ -13,8 +15,10 @@ pub(super) struct Store {
     pub memtable: Memtable,
     pub versions: VersionSet,
     pub file_manager: Arc<FileManager>,
-    /// No entry of the expiry index is earlier.
-    pub earliest_ms: AtomicU64,
+    /// No entry of each database's expiry index is earlier.
+    pub earliest_ms: [AtomicU64; Database::COUNT],
+    /// By database: whether it may have keys.
+    pub is_used: [AtomicBool; Database::COUNT],
     /// The size of the active memtable, published by the writer.
     pub dirty_bytes: AtomicU64,
     /// A flush has failed because the disk was full.
@@ -32,6 +36,14 @@ impl Store {
         tables.sort_by_key(|table| table.bytes());
         tables.into_iter().take_while(|_| !self.versions.stopped()).for_each(|table| table.load_hash_index());
         manifest.load_filters(|| !self.versions.stopped());
+    }
+
+    /// Call it while the memtable is empty.
+    pub fn find_used_databases(&self) {
+        let manifest = self.versions.manifest();
+        for (database, is_used) in Database::all().zip(&self.is_used) {
+            is_used.store(!manifest.runs(Space::Data.of(database)).is_empty(), Relaxed);
+        }
     }
 
     pub fn unsaved_bytes(&self) -> u64 {

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use skein_data::{Key, SLOTS, Space};
 
-use super::encoding::{SPACES, TOMBSTONE};
+use super::encoding::{SECTIONS, TOMBSTONE};
 use super::reader::Reader;
 use super::rows::Row;
 use crate::Error;
@@ -21,17 +21,17 @@ impl Reader {
             key.moves_with().into_iter().for_each(|slot| sizes[usize::from(slot)] += bytes)
         };
         let (mut offset, mut unsaved) = (stride / 2, HashSet::new());
-        self.store.memtable.visit(|Row { space, name, value, .. }| {
-            let key = Key { space, name: name.into() };
+        self.store.memtable.visit(|Row { section, name, value, .. }| {
+            let key = section.key(name);
             if unsaved.insert(key.clone()) && value != TOMBSTONE {
                 add(&key, (name.len() + value.len()) as u64);
             }
         });
-        for space in SPACES.into_iter().filter(|&space| space != Space::Deadline) {
-            for table in manifest.runs(space).iter().flat_map(|run| &run.tables) {
+        for section in SECTIONS.into_iter().filter(|&section| section.space != Space::Deadline) {
+            for table in manifest.runs(section).iter().flat_map(|run| &run.tables) {
                 while offset < table.blocks_bytes() {
                     let (name, factor) = table.row_near(offset as usize)?;
-                    let key = Key { space, name: name[..].into() };
+                    let key = section.key(&name[..]);
                     if !unsaved.contains(&key) && self.get_uncached(&key)?.is_some() {
                         add(&key, (stride as f64 * factor) as u64);
                     }

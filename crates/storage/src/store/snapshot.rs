@@ -99,7 +99,8 @@ impl Reader {
         bytes_per_s: u64,
     ) -> Result<Checkpoint, Error> {
         let manifest = self.store.versions.manifest();
-        let saved_manifest = files::seal(&manifest.saved_manifest(self.store.file_manager.label.get()));
+        let saved_manifest =
+            files::seal(&manifest.saved_manifest(self.store.file_manager.label.get()).whole());
         let head = [
             &MAGIC[..],
             &FORMAT.to_le_bytes(),
@@ -180,7 +181,7 @@ impl Reader {
 
     fn receive_saved_manifest(&self, source: &mut impl Read) -> Result<SavedManifest, Error> {
         let saved_manifest = read_saved_manifest(source).map_err(Error::Transfer)?;
-        let saved_manifest: SavedManifest = files::unseal(&saved_manifest)
+        let saved_manifest = SavedManifest::unseal(&saved_manifest)
             .ok_or_else(|| Error::Transfer(garbled("its saved manifest is garbled")))?;
         let own = self.store.file_manager.label.get();
         if !saved_manifest.label.is_peer_of(&own) {

@@ -1,11 +1,11 @@
-//! The memtable's rows of one space, in key order.
+//! The memtable's rows of one section, in key order.
 //!
 //! The memtable is a hash table, because keeping it sorted would slow every write. So scans keep a sorted copy of its names and
 //! headers, and each adds only what has been written since the last. The copy is dropped when a flush ends.
 
 use std::sync::Arc;
 
-use skein_data::Space;
+use skein_data::Section;
 
 use super::encoding::SortPrefix;
 use super::rows::Row;
@@ -34,13 +34,13 @@ struct Batch {
 
 impl SortedRows {
     /// Takes rows that are newer than all that it has. Of one key's rows, the newest must come last.
-    pub fn add(&mut self, space: Space, buffer: Vec<u8>) {
+    pub fn add(&mut self, section: Section, buffer: Vec<u8>) {
         if buffer.is_empty() {
             return;
         }
         let (mut order, mut offset) = (Vec::new(), 0);
         for (row, bytes) in Row::all_in(&buffer) {
-            order.push((SortPrefix::of(space, row.name), offset));
+            order.push((SortPrefix::of(section, row.name), offset));
             offset += bytes.len();
         }
         order.sort_unstable();

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use skein_data::Space;
+use skein_data::Section;
 use skein_env::time::Instant;
 
 use super::encoding::SortPrefix;
@@ -17,7 +17,7 @@ use crate::{Error, files};
 /// So many deleted samples in a row are no chance, unless nearly everything is deleted.
 const LEAST_SAMPLES: usize = if cfg!(test) { 12 } else { 16 };
 
-/// Finds the stretches of a space in which no sample is alive.
+/// Finds the stretches of a section in which no sample is alive.
 #[derive(Default)]
 pub(super) struct Survey {
     /// Each with whether it is alive. The others are deleted.
@@ -55,10 +55,14 @@ impl Vacated {
 }
 
 /// Purges the tables with these numbers, in this order, and rests for as long as it works.
-pub(super) fn purge(store: &Store, space: Space, numbers: impl Iterator<Item = u64>) -> Result<(), Error> {
+pub(super) fn purge(
+    store: &Store,
+    section: Section,
+    numbers: impl Iterator<Item = u64>,
+) -> Result<(), Error> {
     for number in numbers.take_while(|_| !store.versions.stopped()) {
         let began = Instant::now();
-        if let Some(purge) = Purge::new(&store.versions.manifest(), space, number) {
+        if let Some(purge) = Purge::new(&store.versions.manifest(), section, number) {
             purge.carry_out(store, files::free_bytes(store.file_manager.folder()).unwrap_or(u64::MAX) / 2)?;
         }
         store.versions.pause(began.elapsed());

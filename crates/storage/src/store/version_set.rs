@@ -13,11 +13,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
-use skein_data::Space;
+use skein_data::{Databases, Section};
 use skein_env::sync::{Condvar, Mutex};
 use skein_format::Checkpoint;
 
-use super::encoding::SPACES;
+use super::encoding::SECTIONS;
 use super::manifest::Manifest;
 use super::memtable::{ImmutableMemtable, Memtable};
 use super::policy;
@@ -97,10 +97,11 @@ impl VersionSet {
     /// Whether the last checkpoint is not durable yet, or runs are piling up.
     pub fn is_behind(&self) -> bool {
         let flushing = !self.work.lock().pending.is_empty();
+        let manifest = self.manifest();
         flushing
-            || SPACES
-                .iter()
-                .any(|&space| policy::backlog(self.manifest().groups(space)) > policy::BACKLOG_LIMIT)
+            || manifest
+                .used_sections()
+                .any(|section| policy::backlog(manifest.groups(section)) > policy::BACKLOG_LIMIT)
     }
 
     pub fn wait_for_room(&self) {
@@ -173,7 +174,7 @@ impl VersionSet {
     pub fn commit_flush(
         &self,
         pending: &Arc<PendingFlush>,
-        runs: Vec<(Space, Run)>,
+        runs: Vec<(Section, Run)>,
         memtable: &Memtable,
     ) -> Result<(), Error> {
         let _editing = self.editing.lock();
@@ -183,14 +184,13 @@ impl VersionSet {
         let mut manifest = Manifest::clone(&self.manifest());
         manifest.checkpoint = pending.checkpoint.clone();
         let (since, until) = (mem::replace(&mut manifest.sequence, pending.sequence), pending.sequence);
-        if pending.rows.iter().any(|rows| rows.hides_older) {
-            for space in SPACES.into_iter().filter(|space| space.is_flushed()) {
-                manifest.runs_mut(space).clear();
-                manifest.forget_deletes(space, until);
-            }
+        let flushed = Databases::from_iter(pending.rows.iter().flat_map(|rows| rows.flushed.iter()));
+        for section in SECTIONS.into_iter().filter(|&section| flushed.empties(section)) {
+            manifest.runs_mut(section).clear();
+            manifest.forget_deletes(section, until);
         }
-        for (space, run) in runs {
-            manifest.runs_mut(space).insert(0, Run { since, until, ..run });
+        for (section, run) in runs {
+            manifest.runs_mut(section).insert(0, Run { since, until, ..run });
         }
         self.publish(manifest)?;
         memtable.retire(pending.sequence);

@@ -8,7 +8,7 @@ use skein_data::ShardId;
 use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
 
 use super::flood::Flood;
-use super::grammar::{COMMANDS, CONDITIONS, FLUSH, Grammar, LONE_COMMANDS, LONG_REPLIES};
+use super::grammar::{COMMANDS, CONDITIONS, FLUSHES, Grammar, LONE_COMMANDS, LONG_REPLIES};
 use super::report::FuzzReport;
 use super::timeouts::ATTACK_TIME;
 
@@ -95,21 +95,27 @@ impl Attack {
     }
 
     pub fn flushes(&self) -> bool {
-        self.template == FLUSH
+        FLUSHES.contains(&self.template)
     }
 
     /// Creates its data, and then floods the cluster.
     pub fn run(mut self) -> FuzzReport {
-        let mut report =
-            send_once(self.flood.nodes.clone(), &self.grammar.setup(self.template, &mut self.rng));
-        let (script, deadline) = (self.script(), Instant::now() + ATTACK_TIME);
+        let database = [0, 0, 1, 2][self.rng.usize(..4)];
+        let in_database = |script: Vec<u8>| [format!("SELECT {database}\r\n").into_bytes(), script].concat();
+        let mut report = send_once(
+            self.flood.nodes.clone(),
+            &in_database(self.grammar.setup(self.template, &mut self.rng)),
+        );
+        let (script, deadline) = (in_database(self.script()), Instant::now() + ATTACK_TIME);
         report.add(self.flood.run(&script, deadline));
         while self.batch.is_some() && Instant::now() < deadline {
             report.add(self.flood.run(&script, deadline));
         }
         let Self { template, shape, flood, grammar, batch, .. } = self;
         let batches = batch.map_or_else(String::new, |units| format!(" in batches of {units}"));
-        report.attacks.push(format!("`{template}` as {shape:?}{batches} {flood} with {grammar:?}"));
+        report.attacks.push(format!(
+            "`{template}` in database {database} as {shape:?}{batches} {flood} with {grammar:?}"
+        ));
         report
     }
 

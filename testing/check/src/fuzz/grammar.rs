@@ -121,6 +121,9 @@ pub(super) const COMMANDS: &[&str] = &[
     "COPY $list $copy REPLACE; DEL $copy",
     "RENAME $hash $hash",
     "RENAMENX $string $string",
+    "COPY $list $copy DB 2 REPLACE",
+    "MOVE $string 2; SELECT 2; MOVE $string 1; SELECT 1; MOVE $string 0; SELECT 0",
+    "SELECT $count; GET $string; SELECT 0",
     "DUMP $string",
     "DUMP $zset",
     "RESTORE $copy $lifetime $payload REPLACE",
@@ -137,7 +140,8 @@ pub(super) const COMMANDS: &[&str] = &[
     "SORT $list ALPHA BY $pattern GET # GET $pattern STORE $fresh",
     "BLPOP $fresh $list 0.01; RPUSH $list ... $field",
     "BLMOVE $list $list LEFT RIGHT 0.01; BZPOPMIN $fresh 0.01",
-    FLUSH,
+    FLUSHES[0],
+    FLUSHES[1],
 ];
 
 /// Those that may stand only inside `MULTI`, and only outside.
@@ -180,7 +184,7 @@ pub(super) const LONG_REPLIES: &[&str] = &[
     "GETRANGE $string 0 -1",
 ];
 
-pub(super) const FLUSH: &str = "FLUSHALL";
+pub(super) const FLUSHES: [&str; 2] = ["FLUSHALL", "FLUSHDB"];
 
 /// The words for the keys of the other collections, and the commands that add an element to each.
 const COLLECTIONS: [(&str, &str); 4] = [

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use skein_data::{Control, Key, Map, ShardId, SlotMap, Space, Transaction, slot_of};
+use skein_data::{Control, InSlot, Key, Map, ShardId, SlotMap, Space, Transaction};
 use skein_protocol::{
     Evidence, Message, MoveOrder, NodeId, Notice, Proposal, Request, Routing, Ticket, TxnId,
 };
@@ -106,8 +106,8 @@ impl Genuineness {
 
     fn attempt(&self, delegate: NodeId, keys: &[Key]) -> Attempt {
         let founders = keys.iter().fold(0, |shards, key| match key.space {
-            Space::All => bits(0..self.slots.shards()),
-            _ => shards | bits([self.smaller.as_ref().unwrap_or(&self.slots).shard_of(&key.name)]),
+            Space::All if key.database.is_zero() => bits(0..self.slots.shards()),
+            _ => shards | bits([self.smaller.as_ref().unwrap_or(&self.slots).shard_of(key)]),
         });
         let orders = self.orders.iter().filter(|order| keys.iter().any(|key| offers(order, key)));
         let targets = bits(orders.map(|order| order.to));
@@ -242,7 +242,7 @@ fn keys_of(transaction: &Transaction) -> Vec<Key> {
 }
 
 fn offers(order: &MoveOrder, key: &Key) -> bool {
-    key.space == Space::All || (order.first..=order.last).contains(&slot_of(&key.name))
+    key.section() == Space::All.into() || (order.first..=order.last).contains(&key.slot())
 }
 
 fn is_for_listener(message: &Message) -> bool {

@@ -52,7 +52,9 @@ pub(super) fn reads_in_walks(calls: &[Call], mortal: &BTreeSet<Key>) -> Vec<Call
             let times_met = walked.keys.iter().filter(|(name, _)| *name == key.name).count();
             (key.clone(), Op::Exists, times_met as i64)
         };
-        let keys = steps().map(|step| &step.key).collect::<BTreeSet<_>>().into_iter();
+        let database = call.transaction.steps[0].key.database;
+        let keys = BTreeSet::from_iter(steps().map(|step| &step.key).filter(|key| key.database == database))
+            .into_iter();
         if walked.source == KeySource::Store {
             reads.extend(keys.map(|key| call.with_steps([read(key)])));
         } else {

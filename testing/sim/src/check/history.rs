@@ -1,7 +1,7 @@
 //! The history of requests and replies. It checks that a request is answered once, takes effect at most once, and has no
 //! effect if it was refused. For a request with scripts, that holds of each attempt and of all attempts together.
 
-use skein_data::{Answer, Map, Op, Part, Step, Timestamp, Transaction};
+use skein_data::{Answer, Map, Part, Step, Timestamp, Transaction};
 use skein_protocol::{Decision, Delivery, NodeId, Refusal, Ticket, TxnId};
 
 use super::{CheckResult, Invariant, ensure};
@@ -266,9 +266,11 @@ impl History {
             *missing -= 1;
             let mut own = proposed.part.unpack().steps;
             own.retain(|step| step.op.writes());
-            // Every shard logs each flush. A single flush before all other steps has the same effect.
-            if let Some(last) = own.iter().rposition(|step| step.op == Op::Flush) {
-                steps.insert(0, own.drain(..=last).next_back().expect("the flush was just found"));
+            // Every shard logs each flush of database 0. A single flush before all other steps has the same effect.
+            while let Some(last) = own.iter().rposition(|step| step.op.flushes()) {
+                let flush = own.remove(last);
+                own.extract_if(..last, |step| step.key.database == flush.key.database).for_each(drop);
+                steps.insert(0, flush);
             }
             steps.extend(own);
         }

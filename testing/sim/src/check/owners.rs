@@ -1,6 +1,6 @@
 //! Which shards may have served a key to a request. This follows the flips alone, and shares no code with the product's ownership.
 
-use skein_data::{Answer, Control, ControlOp, Handover, Key, ShardId, SlotMap, Timestamp, slot_of};
+use skein_data::{Answer, Control, ControlOp, Handover, InSlot, Key, ShardId, SlotMap, Timestamp};
 use skein_protocol::{Delivery, Ticket, TxnId};
 
 #[derive(Default)]
@@ -31,8 +31,8 @@ impl Owners {
 
     /// The key's owner when `ticket` was asked, and the targets of the flips that had not ended by then.
     pub fn since(&self, ticket: Ticket, key: &Key, founding: &SlotMap) -> Vec<ShardId> {
-        let (mut latest, mut owners) = ((None, founding.shard_of(&key.name)), Vec::new());
-        for flip in self.flips.iter().filter(|flip| flip.handover.slots().contains(&slot_of(&key.name))) {
+        let (mut latest, mut owners) = ((None, founding.shard_of(key)), Vec::new());
+        for flip in self.flips.iter().filter(|flip| flip.handover.slots().contains(&key.slot())) {
             match flip.end {
                 Some((_, None)) => {}
                 Some((next, timestamp)) if next <= ticket => {

@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 
 use skein_commands::limits::MAX_SCRIPT_MEMORY_BYTES;
 use skein_data::script::{Cause, Eval, Recorder, ScriptFailure};
-use skein_data::{AddIf, End, ListOp, NewId, RangeQuery, Score, SortedSetOp, Span, StreamOp};
+use skein_data::{
+    AddIf, Database, End, InSlot, ListOp, NewId, RangeQuery, Score, SortedSetOp, Span, StreamOp,
+};
 use skein_data::{
     Answer, Blob, Condition, Deadline, ExpireIf, ExpiryOp, HashOp, Key, MapStore, Op, StepError,
 };
@@ -104,7 +106,9 @@ pub(super) fn declines_alike(steps: &[Step], answer: &Answer, state: &Records) -
 }
 
 fn may_write(step: &Step, key: &Key) -> bool {
-    matches!(step.op, Op::Eval(_) | Op::Flush) || (step.op.writes() && step.key == *key)
+    matches!(step.op, Op::Eval(_))
+        || (step.op.flushes() && step.key.database == key.database)
+        || (step.op.writes() && step.key == *key)
 }
 
 fn failure(position: u32, cause: Cause) -> Answer {
@@ -118,6 +122,8 @@ struct Model<'a> {
     /// The request's step that is running, and which call of its script, if it is one.
     position: u32,
     call: Option<u32>,
+    /// That of the step, and so of its script.
+    database: Database,
     /// Each rejection, with the number of the script's call that caused it.
     rejections: Vec<(Rejection, Option<u32>)>,
     /// The slots of the keys whose `PTTL`s were asked for. All simulated keys of a shard are in one slot.
@@ -132,6 +138,7 @@ impl<'a> Model<'a> {
             state: before.clone(),
             timestamp,
             position: 0,
+            database: Database::ZERO,
             call: None,
             rejections: Vec::new(),
             pttl_slots: BTreeSet::new(),
@@ -143,7 +150,7 @@ impl<'a> Model<'a> {
     fn run(mut self, steps: &[Step]) -> (Answer, Records) {
         let (mut outputs, mut raised, mut skipped) = (Vec::new(), None, Vec::<&Step>::new());
         for step @ Step { position, key, op } in steps {
-            (self.position, self.call) = (*position, None);
+            (self.position, self.database, self.call) = (*position, key.database, None);
             let output = match op {
                 Op::Require(_) if skipped.iter().any(|step| may_write(step, key)) => None,
                 Op::Guard(_) | Op::Require(_) => self.step_or_reject(key, op),
@@ -183,8 +190,9 @@ impl<'a> Model<'a> {
         let (keys, args) = eval.words.split_at(eval.keys);
         let source = eval.source.as_ref().expect("a request with an unknown script does not run");
         if eval.is_procedure {
-            let run =
-                |name: &Blob, op| self.step_or_reject(&Key::data(name.clone()), &op).unwrap_or(Output::Nil);
+            let run = |name: &Blob, op| {
+                self.step_or_reject(&self.database.key(name.clone()), &op).unwrap_or(Output::Nil)
+            };
             return procedures::evaluate(source, args, run);
         }
         let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: eval.seed };
@@ -240,29 +248,34 @@ impl Host for Model<'_> {
         let words: Vec<_> =
             words.iter().map(|word| str::from_utf8(word).expect("scripts use text")).collect();
         if let ["PTTL", name] = words[..]
-            && self.pttl_slots.insert(skein_data::slot_of(name.as_bytes()))
+            && self.pttl_slots.insert(self.database.key(name).slot())
             && self.pttl_slots.len() > 1
             && self.position >= self.apart_from
         {
             return Err(Stop);
         }
         if let ["MSETNX", first, one, second, other] = words[..] {
-            let is_free = [first, second].iter().all(|name| !self.state.contains_key(&Key::data(*name)));
+            let is_free =
+                [first, second].iter().all(|name| !self.state.contains_key(&self.database.key(*name)));
             for (name, value) in [(first, one), (second, other)].into_iter().filter(|_| is_free) {
-                self.step_or_reject(&Key::data(name), &Op::Set(value.into()));
+                self.step_or_reject(&self.database.key(name), &Op::Set(value.into()));
             }
             reply.extend_from_slice(if is_free { b":1\r\n" } else { b":0\r\n" });
             return Ok(());
         }
         if let ["KEYS", pattern] = words[..] {
             let (glob, keys) = (Glob::new(pattern.as_bytes()), self.state.keys());
-            let found = keys.filter(|key| key.space == Space::Data && glob.matches(&key.name));
+            let found =
+                keys.filter(|key| key.section() == Space::Data.of(self.database) && glob.matches(&key.name));
             let names = BTreeSet::from_iter(found.map(|key| &key.name));
             let items = String::from_iter(names.iter().map(|name| bulk(name)));
             reply.extend_from_slice(format!("*{}\r\n{items}", names.len()).as_bytes());
             return Ok(());
         }
-        let (key, op) = (words.get(1).map_or(Key::all(), |name| Key::data(*name)), operation(&words));
+        for database in Database::numbered().filter(|_| words == ["FLUSHALL"]) {
+            self.step_or_reject(&database.all_keys(), &Op::FlushDatabase);
+        }
+        let (key, op) = (words.get(1).map_or(Key::all(), |name| self.database.key(*name)), operation(&words));
         let text = match words[0] {
             "ADD" | "REQUIRE" | "FLUSHALL" => {
                 self.step_or_reject(&key, &op);

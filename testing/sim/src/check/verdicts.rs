@@ -5,8 +5,8 @@
 
 use skein_data::limits::MAX_COST_BYTES;
 use skein_data::{
-    Answer, Applied, Budget, Ownership, Part, Rejection, SlotMap, Space, StepError, Timestamp, TokenWindow,
-    Transaction, View, Write,
+    Answer, Applied, Budget, Database, Databases, Ownership, Part, Rejection, SlotMap, StepError, Timestamp,
+    TokenWindow, Transaction, View, Write,
 };
 use skein_protocol::{Delivery, NodeId, Settings};
 
@@ -49,7 +49,8 @@ impl Verdicts {
         let run = match part.control() {
             Some(control) => Applied::of(ownership.certify(control, proposed.window, decision.timestamp)),
             None if ownership.unserved(&part, proposed.timestamp.counter).next().is_some()
-                || (part.flushes() && ownership.has_shards_beyond(&proposed.destinations)) =>
+                || (part.flushed().contains(Database::ZERO)
+                    && ownership.has_shards_beyond(&proposed.destinations)) =>
             {
                 Applied::of(skein_data::Verdict::Moved)
             }
@@ -85,7 +86,7 @@ impl Verdicts {
             part.control().filter(|_| matches!(Answer::of(&decision.verdicts), Answer::Committed(_)))
         {
             ownership.apply(control, decision.timestamp);
-        } else if writes.first().is_some_and(|(key, _)| key.space == Space::All) {
+        } else if ownership.is_move_flushed(Databases::flushed_by(&writes)) {
             ownership.end_move();
         }
         image.shard_state = ownership.state().clone();

@@ -4,7 +4,9 @@
 //! misses what that misses. This checker goes by the times of the clients' requests, and takes what a `WATCH` returns for an
 //! opaque name.
 
-use skein_data::{Answer, Condition, Key, Map, Op, Output, Part, Space, Step, Verdict, Watched, Write};
+use skein_data::{
+    Answer, Condition, Databases, Key, Map, Op, Output, Part, Space, Step, Verdict, Watched, Write,
+};
 use skein_protocol::Delivery;
 
 use super::history::Call;
@@ -52,8 +54,12 @@ impl Watches {
                 delivery.id
             );
         }
-        let flushes = writes.iter().any(|(key, _)| key.space == Space::All);
-        let flushed = flushes.then_some(served).into_iter().flatten();
+        let databases = Databases::flushed_by(writes);
+        let flushed = (!databases.is_empty())
+            .then_some(served)
+            .into_iter()
+            .flatten()
+            .filter(|key| databases.contains(key.database));
         for key in writes.iter().map(|(key, _)| key).chain(flushed).filter(|key| key.space == Space::Data) {
             let written = self.written.entry(key.clone()).or_default();
             *written = asked.max(*written);

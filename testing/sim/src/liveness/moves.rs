@@ -47,7 +47,7 @@ pub(super) fn check_moves_ended(world: &World) -> CheckResult {
         );
         for key in store.data.keys().filter(|key| key.space == Space::Data) {
             ensure!(
-                map.shard_of(&key.name) == node.shard,
+                map.shard_of(key) == node.shard,
                 Invariant::BoundedMemory,
                 "{node:?} keeps {key:?} for good"
             );

@@ -1,6 +1,6 @@
 //! Conditions that the real stores must eventually meet once the faults have stopped.
 
-use skein_data::{Key, MapStore, Records, SLOTS, ShardId, Walk, WalkResult, cursor_at};
+use skein_data::{Database, Key, MapStore, Records, ShardId, Walk, WalkResult};
 use skein_storage::{DataDir, Error, Reader};
 
 use crate::check::{CheckResult, Invariant, Violation};
@@ -41,12 +41,14 @@ fn find_flaw(reader: &Reader, dir: &DataDir, mut model: Records) -> Result<Optio
             return Ok(Some(format!("the store has {found:?} under {key:?}, not {expected:?}")));
         }
     }
-    let (whole, end, mut walked) = (Walk::all(Some(u32::MAX)), cursor_at(SLOTS), WalkResult::default());
-    while walked.next < end {
-        walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, 0)?);
-    }
-    if walked.count != model.walk(&whole, end, 0).count {
-        return Ok(Some(format!("the store has keys that were deleted, among {:?}", walked.keys)));
+    for whole in Database::all().map(|database| Walk::over(database, Some(u32::MAX))) {
+        let (end, mut walked) = (whole.end, WalkResult { next: whole.cursor, ..WalkResult::default() });
+        while walked.next < end {
+            walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, 0)?);
+        }
+        if walked.count != model.walk(&whole, end, 0).count {
+            return Ok(Some(format!("the store has keys that were deleted, among {:?}", walked.keys)));
+        }
     }
     let copy = dir.quarantine().copies()?.into_iter().find(|copy| !copy.is_kept);
     reader.damage().pop().map_or(Ok(copy.map(|copy| format!("{} stays", copy.path.display()))), Err)

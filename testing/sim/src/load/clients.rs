@@ -236,7 +236,7 @@ impl Clients {
         let (number, accounts) = (self.requests.len(), self.draw_accounts());
         let reads = self.rng.percent(self.workload.reads_percent);
         let writes_next = !reads && self.rng.percent(self.workload.optimistic_percent);
-        let shard = world.settings.slots.shard_of(&self.accounts[accounts[0]].name);
+        let shard = world.settings.slots.shard_of(&self.accounts[accounts[0]]);
         let node = self.first_node(shard);
         let transaction =
             if reads || writes_next { self.read(&accounts) } else { self.transfer(number, &accounts) };

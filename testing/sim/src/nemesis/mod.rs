@@ -8,6 +8,7 @@
 mod changes;
 mod collections;
 mod config;
+mod databases;
 mod disks;
 mod faults;
 mod moves;
@@ -25,6 +26,8 @@ use std::collections::BTreeMap;
 use skein_data::ShardId;
 use skein_protocol::NodeId;
 
+pub use self::databases::seed_with_databases;
+pub(crate) use self::databases::without_databases;
 pub use self::moves::seed_with_moves;
 pub(crate) use self::resizing::resize;
 pub use self::resizing::seed_with_resizing;
@@ -74,6 +77,24 @@ pub(crate) enum Theme {
 }
 
 impl Theme {
+    /// Some seeds have a theme of their own.
+    fn for_seed(self, seed: u64) -> Self {
+        match self {
+            // Few other workloads have lifetimes on two shards of one transaction.
+            _ if seed % 16 == 15 => Self::Lifetimes,
+            Self::Drawn if seed % 8 == 6 => Self::Contention,
+            _ => self,
+        }
+    }
+
+    fn draw_sequence(self, rng: &mut Rng) -> FaultSequence {
+        match self {
+            Self::Drawn => FaultSequence::draw(rng),
+            Self::Lifetimes => FaultSequence::draw_around_dates(rng),
+            Self::Contention => FaultSequence::draw_around_deciders(rng),
+        }
+    }
+
     fn faults(self) -> Vec<Fault> {
         if self == Self::Drawn { Fault::ALL.into() } else { Fault::around_transactions() }
     }
@@ -174,6 +195,7 @@ fn skew_clocks(clocks: Clocks, sequence_shard: ShardId, tick_us: u64, world: &mu
 impl Nemesis {
     /// Draws the cluster and the nemesis for a seed.
     pub fn draw(seed: u64, disks: Disks, theme: Theme) -> (World, Self) {
+        let (has_databases, seed) = (without_databases(seed) != seed, without_databases(seed));
         let mut rng = Rng::new(seed);
         // The protocol has a few fixed durations, which only a long tick reaches. The disk threads have no others.
         let tick_us = rng.pick(match disks {
@@ -182,18 +204,12 @@ impl Nemesis {
         });
         let (mut settings, mut conditions) =
             (config::settings(tick_us, &mut rng), config::conditions(tick_us, &mut rng));
-        // Few other workloads have lifetimes on two shards of one transaction.
-        let theme = if seed % 16 == 15 { Theme::Lifetimes } else { theme };
-        let theme = if seed % 8 == 6 && theme == Theme::Drawn { Theme::Contention } else { theme };
+        let theme = theme.for_seed(seed);
         // As on a crowded machine. Such long rounds leave fewer spans of lifetimes to check, so those get them in every other 4,096 seeds.
         if seed.is_multiple_of(3) && (theme != Theme::Lifetimes || seed & 4_096 != 0) {
             conditions.lateness_us = conditions.lateness_us.map(|_| 1_000);
         }
-        let sequence = match theme {
-            Theme::Drawn => FaultSequence::draw(&mut rng),
-            Theme::Lifetimes => FaultSequence::draw_around_dates(&mut rng),
-            Theme::Contention => FaultSequence::draw_around_deciders(&mut rng),
-        };
+        let sequence = theme.draw_sequence(&mut rng);
         (sequence.configure)(&mut settings, &mut conditions, tick_us);
         moves::configure(seed, &mut settings);
         resizing::configure(seed, &mut settings);
@@ -244,6 +260,9 @@ impl Nemesis {
             rng,
         };
         nemesis.favor(theme);
+        if has_databases {
+            nemesis.workload.add_databases(&world, &mut nemesis.rng);
+        }
         nemesis.plan_moves(seed, theme);
         nemesis.plan_resizing(seed, &world);
         nemesis.plan_at_random(scale, &world);

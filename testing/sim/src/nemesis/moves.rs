@@ -1,7 +1,7 @@
 //! Moving slots, beside whatever else a seed does.
 
 use skein_data::limits::MAX_COST_BYTES;
-use skein_data::{ShardId, SlotMap, slot_of};
+use skein_data::{InSlot, ShardId, SlotMap};
 use skein_protocol::{Mark, MoveOrder, NodeId, Settings};
 
 use super::sequences::Reaction;
@@ -87,7 +87,9 @@ impl Nemesis {
         let (rng, shards) = (&mut self.rng, world.settings.slots.shards());
         let asked = source.unwrap_or_else(|| rng.pick(&Vec::from_iter(world.nodes())));
         let map = world.slot_map(asked).clone();
-        let used = Vec::from_iter((0..shards).map(|shard| slot_of(&self.workload.key_named(shard, "").name)));
+        let used = (0..shards).map(|shard| self.workload.key_named(shard, "").slot());
+        let used =
+            Vec::from_iter(used.chain(self.workload.twins.iter().filter_map(|twin| twin.database.slot())));
         let own = Vec::from_iter(
             used.iter().copied().filter(|&slot| source.is_some_and(|it| it.shard == map.owner(slot))),
         );

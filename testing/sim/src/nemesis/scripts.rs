@@ -283,6 +283,7 @@ const BOOKINGS: &[&str] = &[
 ];
 
 /// The scripts of one seed.
+#[derive(Clone)]
 pub(super) struct Scripts {
     pub writers: Vec<Source>,
     pub readers: Vec<Source>,

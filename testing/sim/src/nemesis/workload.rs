@@ -2,7 +2,8 @@
 
 use skein_data::script::Eval;
 use skein_data::{
-    Answer, Blob, Condition, Key, Op, Output, Precision, ShardId, Step, Token, TokenUse, Transaction, Watched,
+    Answer, Blob, Condition, Database, Key, Op, Output, Precision, ShardId, Space, Step, Token, TokenUse,
+    Transaction, Watched,
 };
 use skein_data::{Cost, Deadline, ExpireIf, ExpiryOp, HashOp, Walk};
 use skein_protocol::{NodeId, Settings};
@@ -95,13 +96,17 @@ pub(crate) struct Workload {
     counter_base: i64,
     scripts: Scripts,
     theme: Theme,
+    pub(super) database: Database,
+    /// The same workload in [other databases](super::databases).
+    pub(super) twins: Vec<Self>,
 }
 
 impl Workload {
     pub(super) fn draw(required: &[Kind], world: &World, rng: &mut Rng) -> Self {
         let nodes: Vec<_> = world.nodes().collect();
-        let shards: Vec<_> =
-            (0..world.settings.slots.shards()).map(|s| Keys::of(s, &world.settings)).collect();
+        let shards: Vec<_> = (0..world.settings.slots.shards())
+            .map(|s| Keys::of(s, Database::ZERO, &world.settings))
+            .collect();
         let drawn = Self {
             mix: draw_mix(rng),
             delegates: (0..rng.pick(&[1, 2, 4, 8])).map(|_| rng.pick(&nodes)).collect(),
@@ -114,6 +119,8 @@ impl Workload {
             counter_base: rng.pick(&[0, 0, 0, i64::MAX - 5, i64::MIN + 5]),
             scripts: Scripts::draw(rng),
             theme: Theme::Drawn,
+            database: Database::ZERO,
+            twins: Vec::new(),
         };
         if required.is_empty() {
             return drawn;
@@ -148,6 +155,14 @@ impl Workload {
         self.mix.extend([Script].repeat(self.mix.len() * rng.pick(&[1, 4])));
         self.used_strings = 2;
         self.scripts.favor_contention(rng);
+    }
+
+    /// The same workload, with the same names, in another database.
+    pub(super) fn twin_in(&self, database: Database, settings: &Settings) -> Self {
+        let shards =
+            (0..self.shards.len() as ShardId).map(|shard| Keys::of(shard, database, settings)).collect();
+        let (mix, delegates, scripts) = (self.mix.clone(), Vec::new(), self.scripts.clone());
+        Self { shards, mix, delegates, scripts, database, twins: Vec::new(), ..*self }
     }
 
     pub(super) fn delegate(&self, rng: &mut Rng) -> NodeId {
@@ -210,7 +225,7 @@ impl Workload {
     /// Some shard whose keys requests can use, and the shard that owns those now.
     pub fn any_home(&self, world: &World, rng: &mut Rng) -> (ShardId, ShardId) {
         let home = rng.index(world.settings.slots.shards().into()) as ShardId;
-        (home, world.latest_map().shard_of(&self.key_named(home, "").name))
+        (home, world.latest_map().shard_of(&self.key_named(home, "")))
     }
 
     /// The shard's key of this name.
@@ -218,8 +233,8 @@ impl Workload {
         Key::data(format!("{name}{}", self.shards[usize::from(shard)].tag))
     }
 
-    /// A request of this kind that touches `home`, if the workload does.
-    pub(super) fn request(&self, kind: Kind, home: ShardId, world: &World, rng: &mut Rng) -> Transaction {
+    /// A request of this kind in its own database. It touches `home`, if the workload does.
+    pub(super) fn own_request(&self, kind: Kind, home: ShardId, world: &World, rng: &mut Rng) -> Transaction {
         let calls = &world.checkers.history.calls;
         if kind == Kind::Batch {
             return self.batch(home, world, rng);
@@ -237,7 +252,7 @@ impl Workload {
         }
         let home = usize::from(home) % self.used_shards;
         if kind == Kind::Walk {
-            let walk = Walk::all(Some(u32::MAX));
+            let walk = Walk::over(self.database, Some(u32::MAX));
             return if rng.percent(50) { walk.at_one_instant() } else { walk }.request();
         } else if kind == Kind::ReadFields {
             return transaction(
@@ -264,7 +279,11 @@ impl Workload {
             // A token without `SENT` may rightly run again once it is forgotten.
             let dated = world.settings.keep_tokens_ms < KEEP_TOKENS_LONG_MS || rng.percent(30);
             request.token = Some(Token {
-                key: Key::token(format!("t{}{}", calls.len(), self.shards[shard].tag)),
+                key: Space::Token.of(self.database).key(format!(
+                    "t{}{}",
+                    calls.len(),
+                    self.shards[shard].tag
+                )),
                 // Now and then in microseconds, by mistake.
                 sent_ms: dated.then(|| world.true_wall_us() / if rng.percent(2) { 1 } else { 1_000 }),
                 purpose: TokenUse::Once { fingerprint: 0 },
@@ -289,18 +308,18 @@ impl Workload {
             } else {
                 kind
             };
-            let mut member = self.request(kind, home + rng.pick(&[0, 0, 1]), world, rng);
+            let mut member = self.own_request(kind, home + rng.pick(&[0, 0, 1]), world, rng);
             if let Some(token) =
                 member.token.as_mut().filter(|token| token.key.name.starts_with(new_token.as_bytes()))
             {
-                token.key = Key::token([format!("m{}", members.len()).as_bytes(), &token.key.name].concat());
+                token.key.name = [format!("m{}", members.len()).as_bytes(), &token.key.name].concat().into();
             }
             // The checkers translate a script's answer, also in the reply to `OUTCOME`, only for a request of its own.
             let is_plain = world.checkers.history.role_of(&member) == CallRole::Plain;
             let fits = |step: &Step| match step.op {
-                Op::Flush | Op::Version => false,
+                Op::Flush | Op::FlushDatabase | Op::Version => false,
                 _ if step.shows_time() == Some(Precision::Millis) => {
-                    usize::from(world.settings.slots.shard_of(&step.key.name))
+                    usize::from(world.settings.slots.shard_of(&step.key))
                         == usize::from(home) % self.used_shards
                 }
                 Op::Expiry(_) => has_lifetimes,
@@ -352,7 +371,7 @@ impl Workload {
         }
         if kind == Kind::Flush {
             steps.truncate(rng.pick(&[0, 0, 2]));
-            steps.insert(rng.index(steps.len() + 1), (Key::all(), Op::Flush));
+            steps.insert(rng.index(steps.len() + 1), (self.database.all_keys(), Op::Flush));
         }
         if kind == Kind::Joint {
             steps = jointly(steps, calls.len(), rng);
@@ -367,9 +386,9 @@ impl Workload {
             Kind::ReadElements => vec![own.read(rng), other.read(rng)],
             Kind::Elements => vec![own.change(rng), other.change(rng)],
             _ if rng.percent(25) => {
-                vec![own.change(rng), (Key::data(""), own.transfer(other, rng)), other.read(rng)]
+                vec![own.change(rng), (self.database.key(""), own.transfer(other, rng)), other.read(rng)]
             }
-            _ => vec![(Key::data(""), own.transfer(other, rng))],
+            _ => vec![(self.database.key(""), own.transfer(other, rng))],
         }
     }
 
@@ -424,7 +443,7 @@ impl Workload {
             self.lifetime_ms(world, rng).to_string(),
             rng.pick(&["a", "b", "c", "d", "e", "f", "g"]).repeat(FIELD_NAME_BYTES),
         ];
-        (Key::data(""), scripts::eval(source, &keys, &args, writes && rng.percent(70)))
+        (self.database.key(""), scripts::eval(source, &keys, &args, writes && rng.percent(70)))
     }
 
     fn key<'a>(&self, kind: Kind, keys: &'a Keys, rng: &mut Rng) -> &'a Key {
@@ -484,11 +503,11 @@ impl Workload {
 }
 
 impl Keys {
-    fn of(shard: ShardId, settings: &Settings) -> Self {
+    fn of(shard: ShardId, database: Database, settings: &Settings) -> Self {
         let mut tags = ('a'..='z').map(|letter| format!("{{{letter}}}"));
         let tag = tags.find(|tag| settings.slots.shard_of(tag.as_bytes()) == shard);
         let tag = tag.expect("the letters cover a few shards");
-        let key = |name| Key::data(format!("{name}{shard}{tag}"));
+        let key = |name| database.key(format!("{name}{shard}{tag}"));
         Self {
             strings: [key('x'), key('y')],
             counter: key('n'),
@@ -501,8 +520,8 @@ impl Keys {
     /// An add to a counter that a few requests in a row share, and that the first of them creates. Half of the adds come with
     /// conditions that hold, and that cost a little more or less than the limit. The counter's name is long, so that it counts.
     fn near_the_cost_limit(&self, number: usize, rng: &mut Rng) -> Vec<(Key, Op)> {
-        let [counter, absent] =
-            [format!("{:0600}", number / 4), "z".into()].map(|name| Key::data(name + &self.tag));
+        let [counter, absent] = [format!("{:0600}", number / 4), "z".into()]
+            .map(|name| self.counter.database.key(name + &self.tag));
         let mut steps = vec![(counter.clone(), Op::Add(1))];
         if rng.percent(50) {
             let cost = |key| Cost::of(key, None).total_bytes();
@@ -556,7 +575,7 @@ fn jointly(mut steps: Vec<(Key, Op)>, number: usize, rng: &mut Rng) -> Vec<(Key,
     let keys = Vec::from_iter(steps.iter().map(|(key, _)| key.clone()));
     let words = keys.iter().flat_map(|key| [key.name.clone(), number.to_string().into()]).collect();
     steps.truncate(rng.pick(&[0, 1]));
-    steps.insert(0, (Key::data(""), Op::Eval(Box::new(Eval::procedure("msetnx", words, true)))));
+    steps.insert(0, (keys[0].database.key(""), Op::Eval(Box::new(Eval::procedure("msetnx", words, true)))));
     steps.extend(keys.into_iter().filter(|_| rng.percent(50)).map(|key| (key, Op::Delete)));
     steps
 }

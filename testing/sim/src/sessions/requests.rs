@@ -65,17 +65,20 @@ impl Kind {
 pub(super) struct Request {
     pub number: usize,
     kind: Kind,
+    /// It begins with a `SELECT`.
+    selects: bool,
     /// How many replies it gets.
     pub replies: usize,
 }
 
 impl Request {
-    /// Returns its text too, and leaves the `keys` that it uses, in order.
+    /// Returns its text too, and leaves the `keys` that it uses, in order. With a `database` it names that first.
     pub fn draw(
         rng: &mut Rng,
         number: usize,
         keys: &mut Vec<usize>,
         (kinds, is_async, padding_percent): (&[Kind], bool, u64),
+        database: Option<u8>,
         now_us: u64,
     ) -> (Self, String) {
         use Kind::*;
@@ -114,10 +117,14 @@ impl Request {
             FailingScript => script("", "error('on purpose')"),
             Padding => format!("ECHO {}\r\n", "x".repeat(30_000)),
         };
-        match is_async {
-            true => (Self { number, kind, replies: 1 }, format!("ASYNC {number}\r\n{text}")),
-            false => (Self { number, kind, replies: text.lines().count() }, text),
-        }
+        let text = match (is_async, database) {
+            (true, Some(database)) => format!("ASYNC {number} DB {database}\r\n{text}"),
+            (true, None) => format!("ASYNC {number}\r\n{text}"),
+            (false, Some(database)) => format!("SELECT {database}\r\n{text}"),
+            (false, None) => text,
+        };
+        let replies = if is_async { 1 } else { text.lines().count() };
+        (Self { number, kind, selects: !is_async && database.is_some(), replies }, text)
     }
 
     pub fn writes(&self) -> bool {
@@ -180,6 +187,7 @@ pub(super) fn note_outcomes(
             }
             continue;
         };
+        let own = &own[usize::from(request.selects)..];
         let outcome = request.outcome(&last.text[tag.len()..], last.at_us);
         ensure!(outcome.is_some(), Invariant::DefiniteOutcomes, "{request:?} gets {own:?}");
         if let (Kind::WatchedBlock, Some(Outcome::Answered { lengths: after, .. })) = (request.kind, &outcome)
@@ -194,6 +202,16 @@ pub(super) fn note_outcomes(
 
 pub(super) fn read_all(keys: usize) -> String {
     format!("MGET{}\r\n", String::from_iter((0..keys).map(|key| format!(" k{key}"))))
+}
+
+/// The same for each of these databases, in one reply.
+pub(super) fn read_all_in(databases: &[u8], keys: usize) -> String {
+    let each = format!(
+        "redis.call('SELECT', db) for key = 0, {} do all[#all + 1] = redis.call('GET', 'k' .. key) end",
+        keys - 1
+    );
+    let numbers = String::from_iter(databases.iter().map(|number| format!(" {number}")));
+    format!("EVAL \"local all = {{}} for _, db in ipairs(ARGV) do {each} end return all\" 0{numbers}\r\n")
 }
 
 /// The writes in each key, by the reply to [`read_all`]. `None` if that was refused.

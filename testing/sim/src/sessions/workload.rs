@@ -7,6 +7,7 @@ use super::faults::{Faults, any_node, draw_world, draw_world_of};
 use super::requests::{self, Kind, Request};
 use super::{Connection, FIRST_OUTAGE_SEED, Leaving, Sessions};
 use crate::check::{CheckResult, Invariant, Violation, ensure};
+use crate::nemesis::without_databases;
 use crate::rng::Rng;
 use crate::world::{Topic, World};
 
@@ -17,6 +18,9 @@ const STEP_US: u64 = 100_000;
 const STEPS: u64 = 120;
 
 const KEYS: usize = 12;
+
+/// Those of a run with several. The history numbers their keys in this order.
+const DATABASES: [u8; 3] = [0, 1, 2];
 
 /// How many clients are connected at once.
 const CLIENTS: usize = 4;
@@ -47,6 +51,7 @@ pub(crate) struct Workload {
     /// With 0, no client that stays may be refused for its age, unless `behind_proxy` is set.
     fault_percent: u64,
     has_outages: bool,
+    has_databases: bool,
     clients: Vec<Client>,
     history: Vec<Operation>,
     faults: Faults,
@@ -55,13 +60,14 @@ pub(crate) struct Workload {
 impl Workload {
     pub fn draw(seed: u64) -> (World, Self) {
         let mut rng = Rng::new(seed);
-        let has_outages = seed >= FIRST_OUTAGE_SEED;
+        let (has_outages, has_databases) =
+            (without_databases(seed) >= FIRST_OUTAGE_SEED, without_databases(seed) != seed);
         let (world, fault_percent) = match has_outages {
             true => (draw_world_of(&[3, 4], &mut rng), 7),
             false => (draw_world(&mut rng), rng.pick(&[0, 2, 2, 5])),
         };
         let (sessions, clients, history, faults) = Default::default();
-        (world, Self { rng, sessions, fault_percent, has_outages, clients, history, faults })
+        (world, Self { rng, sessions, fault_percent, has_outages, has_databases, clients, history, faults })
     }
 
     pub fn play(mut self, world: &mut World) -> CheckResult {
@@ -161,15 +167,21 @@ impl Workload {
             let most = if client.is_async { 8 } else { self.rng.pick(&[0, 3, 20, 200]) };
             let padding_percent = self.rng.pick(&[0, 0, 10]);
             let kinds = if self.has_outages { self.rng.pick(&Kind::SHARING) } else { Kind::ANY };
+            let mut place = None;
             for _ in 0..=self.rng.up_to(most) {
+                if self.has_databases && (place.is_none() || self.rng.percent(5)) {
+                    place = Some(self.rng.index(DATABASES.len()));
+                }
                 let mut keys = vec![self.rng.index(all_keys), self.rng.index(all_keys)];
                 let (request, text) = Request::draw(
                     &mut self.rng,
                     self.history.len(),
                     &mut keys,
                     (kinds, client.is_async, padding_percent),
+                    place.map(|at| DATABASES[at]),
                     now_us,
                 );
+                keys.iter_mut().for_each(|key| *key += place.unwrap_or(0) * all_keys);
                 world.trace(client.node, Topic::Client, || {
                     format!("{connection:?} sends {request:?} for {keys:?}")
                 });
@@ -209,7 +221,12 @@ impl Workload {
             {
                 let node = any_node(&mut self.rng, world);
                 let connection = *reader.insert(self.sessions.connect(world, node));
-                self.sessions.send(connection, &requests::read_all(self.keys()));
+                let read = if self.has_databases {
+                    requests::read_all_in(&DATABASES, self.keys())
+                } else {
+                    requests::read_all(self.keys())
+                };
+                self.sessions.send(connection, &read);
             }
         }
         Err(Violation {

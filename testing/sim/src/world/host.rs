@@ -251,7 +251,7 @@ impl World {
                 self.checkers.history.mortal.extend(mortal.map(|(key, _)| key.clone()));
                 let asked = self.checkers.history.asked(delivery.id);
                 let map = LazyCell::new(|| process.store.add_to(&self.founding));
-                let served = process.store.data.keys().filter(|key| map.shard_of(&key.name) == node.shard);
+                let served = process.store.data.keys().filter(|&key| map.shard_of(key) == node.shard);
                 self.checkers.watches.on_delivery(delivery, asked, &writes, served)?;
                 if let Some(changes) = &mut self.checkers.changes {
                     changes.on_delivery(node.shard, delivery, &writes, &process.store.data);

@@ -43,7 +43,7 @@ impl ScriptHost for Host<'_> {
     }
 
     fn stored(&self, key: &Key) -> Option<Option<Record>> {
-        let store = self.store.filter(|_| self.slot_map().shard_of(&key.name) == self.node.shard)?;
+        let store = self.store.filter(|_| self.slot_map().shard_of(key) == self.node.shard)?;
         Some(store.get(key).cloned())
     }
 }

@@ -112,6 +112,7 @@ fn step(Step { key, op, .. }: &Step) -> String {
         Op::Set(value) => format!("set {key:?} {}", value.escape_ascii()),
         Op::Append(value) => format!("append {key:?} {}", value.escape_ascii()),
         Op::Flush => "flush".into(),
+        Op::FlushDatabase => format!("flush database {}", key.database),
         Op::Eval(eval) => {
             let source = eval.source.as_deref().map(String::from_utf8_lossy).unwrap_or_default();
             let words = eval.words.iter().map(|word| format!(" {:.16}", word.escape_ascii().to_string()));

@@ -16,6 +16,7 @@ mod cold_stores;
 mod complaints;
 mod contention;
 mod damage;
+mod databases;
 mod dating;
 mod dating_costs;
 mod delays;

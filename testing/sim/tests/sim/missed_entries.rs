@@ -17,7 +17,7 @@ const TRIM: Trim = Trim { keep: Keep::Newest(0), lazy_limit: None };
 /// A client waits while an entry is added, and removed through `writer`. That takes under 100 ms.
 fn after_removal(removal: Op, writer: &str) -> UncheckedCluster {
     let mut cluster = UncheckedCluster::new(settings(2));
-    let awaited = (key(&settings(2).slots, 0).name, Want::EntryAfter(StreamId::MIN));
+    let awaited = (key(&settings(2).slots, 0), Want::EntryAfter(StreamId::MIN));
     cluster.replica(nodes(0, "b")[0]).command(Command::Wait(1, vec![awaited]));
     cluster.run(10);
     for op in [add(None), removal] {

@@ -28,7 +28,7 @@ fn move_slot(
 }
 
 fn owner(cluster: &TestCluster, at: &str, key: &str) -> TestResult<u16> {
-    Ok(cluster.world.slot_map(node(at)?).shard_of(&cluster.key(key)?.name))
+    Ok(cluster.world.slot_map(node(at)?).shard_of(&cluster.key(key)?))
 }
 
 fn text(value: &str) -> Vec<Output> {
@@ -132,7 +132,7 @@ fn only_the_moving_slot_pauses_and_briefly() -> TestResult {
     let mut names = (0..).map(|number| Key::data(format!("k{number}")));
     let neighbour = names
         .find(|key| {
-            cluster.world.slot_map(node("s0a").unwrap()).shard_of(&key.name) == 0
+            cluster.world.slot_map(node("s0a").unwrap()).shard_of(key) == 0
                 && slot_of(&key.name) != slot_of(&stays.name)
         })
         .ok_or("no key")?;
@@ -497,7 +497,7 @@ fn a_block_whose_pttls_a_move_separates_gets_its_error_at_once() -> TestResult {
         let mut block = cluster.transaction(None, steps)?;
         let slots = cluster.world.slot_map(node("s2b")?).clone();
         let mut names = (0..).map(|number| Key::data(format!("k{number}")));
-        block.steps[1].key = names.find(|key| slots.shard_of(&key.name) == 0).ok_or("no key")?;
+        block.steps[1].key = names.find(|key| slots.shard_of(key) == 0).ok_or("no key")?;
         ensure(
             move_slot(&mut cluster, "s0a", "x0", 1)?.is_ok() && owner(&cluster, "s2b", "x0")? == 0,
             "no surprise",

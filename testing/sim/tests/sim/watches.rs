@@ -205,7 +205,7 @@ fn a_guarded_write_that_is_held_up_after_a_restore_does_not_miss_a_key_that_came
 
     let write = Step { position: 1, key: guard.key.clone(), op: Op::Set("mine".into()) };
     let mut names = (0..).map(|number| Key::token(format!("t{number}")));
-    let name = names.find(|key| slots.shard_of(&key.name) == 0).ok_or("no token")?;
+    let name = names.find(|key| slots.shard_of(key) == 0).ok_or("no token")?;
     let token = Token { key: name, sent_ms: None, purpose: TokenUse::Once { fingerprint: 1 } };
     let mut request = Prepared::new(Transaction { steps: vec![guard, write], token: Some(token) }, &slots);
     request.set_guards_lapse(Some(lapse_us));

@@ -4,6 +4,7 @@ mod bookings;
 #[cfg(target_os = "linux")]
 mod clocks;
 mod damage;
+mod databases;
 mod following;
 mod limits;
 #[cfg(target_os = "linux")]

@@ -63,7 +63,7 @@ impl Lines {
 
     /// Those of the next line that has any.
     #[track_caller]
-    fn transaction(&mut self) -> Value {
+    pub fn transaction(&mut self) -> Value {
         let began = Instant::now();
         let lines = std::iter::repeat_with(|| self.next()).take_while(|_| began.elapsed() < TIMEOUT);
         lines.into_iter().find(|changes| !changes.is_empty()).unwrap().into()

@@ -81,10 +81,9 @@ fn keys_and_elements_of_the_largest_sizes_are_imported() {
 fn what_skein_cannot_hold_is_named_before_anything_is_written() {
     let (cluster, rdb) = (Cluster::start(1), fixture("redis-8.8-foreign"));
     let skips = ["--skip", "consumer-groups,modules,other-types,field-lifetimes,functions,too-large"];
-    for name in ["test___dt", "array", "fields:small", "name=library", "large:element", "kkkk", "--db"] {
+    for name in ["test___dt", "array", "fields:small", "name=library", "large:element", "kkkk"] {
         fails_saying(&mut import(&cluster, &rdb), name);
     }
-    fails_saying(import(&cluster, &rdb).args(skips), r#"database 3, with 1 key: "elsewhere""#);
     fails_saying(import(&cluster, &rdb).args(["--db", "0", "--skip", "modules"]), "too-large");
     assert_has(cluster.connect("s0a"), &Contents::new());
 
@@ -100,6 +99,8 @@ fn what_skein_cannot_hold_is_named_before_anything_is_written() {
             .contains("Imported 1 key.")
     );
     assert_eq!(cluster.ask("s0a", &["GET elsewhere"]), text(3));
+    succeeds(import(&cluster, &rdb).args(skips));
+    assert_eq!(cluster.ask("s0a", &["SELECT 3", "KEYS *"]), Reply::Array(vec![text("elsewhere")]));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The ways in for existing data: `skein import`, `DUMP` and `RESTORE`.
 
+mod databases;
 mod dump;
 mod faults;
 mod files;

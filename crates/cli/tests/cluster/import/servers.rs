@@ -40,10 +40,6 @@ fn a_redis_is_copied_with_or_without_a_snapshot() {
         fails_saying(&mut import(&cluster, url(address)), "NOAUTH");
         let said = printed(&import(&cluster, format!("redis://:hunter2@{address}")).output().unwrap());
         assert!(said.contains("WRONGPASS") && !said.contains("hunter2"), "{said}");
-        fails_saying(
-            import(&cluster, url(address)).env("SKEIN_SOURCE_PASSWORD", "p@ss"),
-            "database 2, with 2 keys",
-        );
         assert_has(cluster.connect("s0a"), &Contents::new());
 
         let said = succeeds(&mut import(&cluster, format!("redis://:p%40ss@{address}/0")));
@@ -54,6 +50,11 @@ fn a_redis_is_copied_with_or_without_a_snapshot() {
         assert!(said.contains(r#"Skipped consumer groups, in 1 key: "jobs""#), "{said}");
         assert_eq!(cluster.ask("s0a", &["XINFO GROUPS jobs"]), Reply::Array(Vec::new()));
         assert_eq!(cluster.ask("s0a", &["GET other"]), text(2));
+
+        assert_eq!(cluster.ask("s0a", &["FLUSHALL"]), ok());
+        succeeds(import(&cluster, url(address)).env("SKEIN_SOURCE_PASSWORD", "p@ss"));
+        assert_has(cluster.connect("s0a"), &source);
+        assert_eq!(cluster.ask("s0a", &["SELECT 2", "EXISTS other jobs list"]), Reply::Integer(2));
     }
 }
 

@@ -4,6 +4,7 @@
 mod blocking;
 mod channels;
 mod collections;
+mod databases;
 mod groups;
 mod lua;
 mod scripts;

@@ -42,7 +42,7 @@ const COMMANDS: [(Users, &str); 5] = [
         WRITERS,
         "add append bitfield bitop blmove blmpop blpop brpop brpoplpush bzmpop bzpopmax bzpopmin copy decr decrby del expire expireat \
          getdel getex getset hdel hincrby hincrbyfloat hmset hset hsetnx incr incrby incrbyfloat linsert lmove lmpop lpop lpush lpushx \
-         lrem lset ltrim mset msetnx once outcome persist pexpire pexpireat psetex publish rename renamenx restore rpop rpoplpush rpush \
+         lrem lset ltrim move mset msetnx once outcome persist pexpire pexpireat psetex publish rename renamenx restore rpop rpoplpush rpush \
          rpushx sadd script|flush sdiffstore set setbit setex setnx setrange sinterstore smove sort spop spublish srem sunionstore \
          unlink xack xadd xautoclaim xclaim xdel xgroup xgroup|create xgroup|createconsumer xgroup|delconsumer xgroup|destroy \
          xgroup|restore xgroup|setid xreadgroup xsetid xtrim zadd zdiffstore zincrby zinterstore zmpop zpopmax zpopmin zrangestore \

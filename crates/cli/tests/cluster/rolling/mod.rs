@@ -1,5 +1,6 @@
 //! Rolling restarts and upgrades. This program with its level capped stands in for the previous release, unless `SKEIN_PREVIOUS` names a real one.
 
+mod databases;
 mod groups;
 mod levels;
 mod old_levels;

@@ -10,7 +10,8 @@ use super::{ask, levels};
 use crate::memory::Memory;
 
 /// The newest comes first. Release 0.3.0 saves what 0.2.0 does, byte for byte.
-const SAVED: [&str; 3] = [
+const SAVED: [&str; 4] = [
+    include_str!("../../saved/0.4.0.tsv"),
     include_str!("../../saved/0.2.0.tsv"),
     include_str!("../../saved/0.2.0-level-1.tsv"),
     include_str!("../../saved/0.1.0.tsv"),

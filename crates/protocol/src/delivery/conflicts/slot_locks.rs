@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use skein_data::{Claim, Space, Timestamp, slot_of};
+use skein_data::{Claim, InSlot, Space, Timestamp};
 
 use super::{Conflicts, Lock, LockId, Owner};
 use crate::context::Context;
@@ -36,7 +36,7 @@ impl Conflicts {
         let lock = &self.locks[id];
         let mut written =
             lock.claims.iter().filter(|(_, claim)| *claim != Claim::Read).map(|(row, _)| overlay.key(*row));
-        lock.flushes || written.any(|key| key.space == Space::Data && slots.contains(&slot_of(&key.name)))
+        lock.flushes || written.any(|key| key.space == Space::Data && slots.contains(&key.slot()))
     }
 
     pub fn waits_for_doubt(&self, id: LockId) -> bool {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use skein_data::Space;
+use skein_data::Section;
 
 use super::Table;
 use crate::Error;
@@ -16,7 +16,7 @@ const CHUNK_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
 /// An iterator over a sequence of tables. It releases each table once it is past it.
 pub(in crate::store) struct Cursor {
     tables: VecDeque<Arc<Table>>,
-    space: Space,
+    section: Section,
     /// The first table's next block.
     next_block: usize,
     /// Whole blocks, and where they lie in the file.
@@ -57,13 +57,17 @@ impl Table {
 
 impl Cursor {
     /// A cursor at the first row that is not before `from`, if there is one.
-    pub fn at(mut tables: Vec<Arc<Table>>, space: Space, from: SortPrefix) -> Result<Option<Self>, Error> {
+    pub fn at(
+        mut tables: Vec<Arc<Table>>,
+        section: Section,
+        from: SortPrefix,
+    ) -> Result<Option<Self>, Error> {
         tables.retain(|table| table.metadata.last.prefix >= from);
         let Some(first) = tables.first() else { return Ok(None) };
         let mut cursor = Self {
-            next_block: first.last_block(space, |key| key.prefix < from)?,
+            next_block: first.last_block(section, |key| key.prefix < from)?,
             tables: tables.into(),
-            space,
+            section,
             chunk: Vec::new(),
             chunk_span: 0..0,
             rows: Vec::new(),
@@ -96,7 +100,7 @@ impl Cursor {
         let mut rest = &self.rows[self.rest.clone()];
         let (name, value) = encoding::take_row(&mut rest)
             .ok_or_else(|| Error::corrupt(&self.tables[0].file.path, "a row cannot be decoded"))?;
-        self.prefix = SortPrefix::of(self.space, name);
+        self.prefix = SortPrefix::of(self.section, name);
         // A row ends with its name and then its value.
         self.rest.start = self.rest.end - rest.len();
         self.value = self.rest.start - value.len()..self.rest.start;

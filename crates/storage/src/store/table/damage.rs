@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use skein_data::Space;
+use skein_data::Section;
 use skein_env::fs::File;
 use skein_env::sync::Mutex;
 use skein_env::time::Instant;
@@ -95,11 +95,11 @@ impl Table {
     }
 
     /// Finds the holes, unless that has been done and they are still there. Only those that are `unpatched` are checked.
-    pub fn diagnose(&self, space: Space, unpatched: impl Fn(&Hole) -> bool) -> Arc<Diagnosis> {
+    pub fn diagnose(&self, section: Section, unpatched: impl Fn(&Hole) -> bool) -> Arc<Diagnosis> {
         let (earlier, parity) = (self.diagnosis(), self.metadata.footer.parity());
         let mut decoder =
             parity.min().map(|offset| Decoder::new(&self.handle, self.bytes() as usize, offset));
-        let has_healed = |hole: &Hole| unpatched(hole) && self.retry(space, hole, decoder.as_mut());
+        let has_healed = |hole: &Hole| unpatched(hole) && self.retry(section, hole, decoder.as_mut());
         if let Some(diagnosis) = earlier.clone().filter(|earlier| !earlier.holes.iter().any(has_healed)) {
             return diagnosis;
         }
@@ -113,7 +113,7 @@ impl Table {
             Hole { bounds, patches, blocks, retries: 0.into() }
         };
         for block in 0..self.ends.len() {
-            let Some(rows) = self.read_or_mend(space, block, decoder.as_mut()) else {
+            let Some(rows) = self.read_or_mend(section, block, decoder.as_mut()) else {
                 failed_from.get_or_insert(block);
                 continue;
             };
@@ -129,23 +129,23 @@ impl Table {
 
     /// Whether the next of the hole's blocks is sound after all. A disk may take seconds to fail a read, so they take turns,
     /// and the parity, which needs all of them read, is tried ever more seldom.
-    fn retry(&self, space: Space, hole: &Hole, decoder: Option<&mut Decoder<File>>) -> bool {
+    fn retry(&self, section: Section, hole: &Hole, decoder: Option<&mut Decoder<File>>) -> bool {
         let retries = hole.retries.fetch_add(1, Relaxed);
         let block = hole.blocks.start + retries % hole.blocks.len();
-        self.read_or_mend(space, block, decoder.filter(|_| retries.is_power_of_two())).is_some()
+        self.read_or_mend(section, block, decoder.filter(|_| retries.is_power_of_two())).is_some()
     }
 
     fn read_or_mend(
         &self,
-        space: Space,
+        section: Section,
         block: usize,
         decoder: Option<&mut Decoder<File>>,
     ) -> Option<Vec<(SortKey, Vec<u8>)>> {
-        self.rows(space, block).ok().or_else(|| {
+        self.rows(section, block).ok().or_else(|| {
             let bytes = decoder?.read(self.span(block));
             self.checked(block, &bytes).ok()?;
             self.health.mended.lock().insert(block, bytes);
-            self.rows(space, block).ok()
+            self.rows(section, block).ok()
         })
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Bound::Included;
 use std::ops::{ControlFlow, RangeBounds};
 
-use skein_data::Space;
+use skein_data::Section;
 
 use super::Table;
 use crate::Error;
@@ -24,11 +24,11 @@ pub enum Direction {
 
 impl Table {
     /// The rows of one block, of which there is at least one.
-    pub fn rows(&self, space: Space, block: usize) -> Result<Vec<OwnedRow>, Error> {
+    pub fn rows(&self, section: Section, block: usize) -> Result<Vec<OwnedRow>, Error> {
         let (bytes, mut buffer) = (self.read_block(block)?, Buffer::new());
         let mut rows = self.unpack(self.checked(block, &bytes)?, &mut buffer)?;
         let rows = std::iter::from_fn(|| encoding::take_row(&mut rows));
-        Ok(rows.map(|(name, value)| (SortKey::of(space, name), value.to_vec())).collect())
+        Ok(rows.map(|(name, value)| (SortKey::of(section, name), value.to_vec())).collect())
     }
 
     /// The block that lies this far through the table, from 0 to 1.
@@ -40,16 +40,16 @@ impl Table {
     /// The last block whose first key `is_early`, or else the first block.
     pub(super) fn last_block(
         &self,
-        space: Space,
+        section: Section,
         is_early: impl Fn(&SortKey) -> bool,
     ) -> Result<usize, Error> {
-        self.bisect(space, self.ends.len(), |block| block, is_early)
+        self.bisect(section, self.ends.len(), |block| block, is_early)
     }
 
     /// The same among `count` blocks. Tables have no index by key, which lookups would not use.
     fn bisect(
         &self,
-        space: Space,
+        section: Section,
         count: usize,
         block_at: impl Fn(usize) -> usize,
         is_early: impl Fn(&SortKey) -> bool,
@@ -57,7 +57,8 @@ impl Table {
         let (mut low, mut high) = (0, if is_early(&self.metadata.first) { count } else { 0 });
         while high > low + 1 {
             let middle = low.midpoint(high);
-            *if is_early(&self.rows(space, block_at(middle))?[0].0) { &mut low } else { &mut high } = middle;
+            *if is_early(&self.rows(section, block_at(middle))?[0].0) { &mut low } else { &mut high } =
+                middle;
         }
         Ok(low)
     }
@@ -65,7 +66,7 @@ impl Table {
     /// Calls `visit` with the rows within `bounds`. Damage that has been diagnosed matters only if it lies within them.
     pub fn scan(
         &self,
-        space: Space,
+        section: Section,
         bounds: &Bounds,
         direction: Direction,
         visit: &mut impl FnMut(OwnedRow) -> ControlFlow<()>,
@@ -85,11 +86,11 @@ impl Table {
         let (is_too_early, is_too_late) =
             (|key: &_| !may_meet(start, Included(key)), |key: &_| !may_meet(Included(key), end));
         let mut at = match direction {
-            Direction::Ascending => self.bisect(space, count, block_at, is_too_early)?,
-            Direction::Descending => self.bisect(space, count, block_at, |key| !is_too_late(key))?,
+            Direction::Ascending => self.bisect(section, count, block_at, is_too_early)?,
+            Direction::Descending => self.bisect(section, count, block_at, |key| !is_too_late(key))?,
         };
         while at < count {
-            let mut rows = self.rows(space, block_at(at))?;
+            let mut rows = self.rows(section, block_at(at))?;
             let is_last = match direction {
                 Direction::Ascending => is_too_late(&rows[rows.len() - 1].0),
                 Direction::Descending => is_too_early(&rows[0].0),

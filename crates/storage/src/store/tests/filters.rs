@@ -21,7 +21,7 @@ impl Rig {
     }
 
     fn runs(&self) -> usize {
-        self.reader.store.versions.manifest().runs(Space::Data).len()
+        self.reader.store.versions.manifest().runs(Space::Data.into()).len()
     }
 
     /// Reads every key. Returns whether that took little more than one table for each.

@@ -45,8 +45,8 @@ fn a_leg_copies_only_what_was_written_since_the_last() {
     rig.check_in_order(0);
     rig.run("new", [Op::Set("x".into())].into_iter());
     let memtable = &rig.reader.store.memtable;
-    let mut copied = memtable.sorted.lock()[Space::Data as usize].copied.clone();
-    let (rows, _) = memtable.copy(Space::Data, &mut copied).unwrap();
+    let mut copied = memtable.sorted.lock()[Space::Data.into()].copied.clone();
+    let (rows, _) = memtable.copy(Space::Data.into(), &mut copied).unwrap();
     assert!(crate::store::rows::Row::all_in(&rows).map(|(row, _)| row.name).eq([b"new"]));
     rig.check_in_order(0);
 }
@@ -98,8 +98,8 @@ fn a_deadline_is_not_judged_by_a_write_that_a_crash_can_undo() {
     let mut rig = with_stale_deadlines();
     rig.run("table", [Op::Set("sold".into())].into_iter());
     let manifest = rig.reader.store.versions.manifest();
-    let runs = 0..manifest.runs(Space::Deadline).len();
-    compaction::Compaction::new(&manifest, Space::Deadline, runs).run(&rig.reader.store).unwrap();
+    let runs = 0..manifest.runs(Space::Deadline.into()).len();
+    compaction::Compaction::new(&manifest, Space::Deadline.into(), runs).run(&rig.reader.store).unwrap();
     drop(manifest);
     let mut rig = rig.reopen(|_| ()).unwrap();
     rig.model.drop_stale_deadlines();
@@ -123,9 +123,11 @@ fn only_the_row_cache_outlasts_a_dropped_deadline() {
     rig.settle();
     eventually("its going", || {
         let manifest = rig.reader.store.versions.manifest();
-        let runs = 0..manifest.runs(Space::Deadline).len();
+        let runs = 0..manifest.runs(Space::Deadline.into()).len();
         if !runs.is_empty() {
-            compaction::Compaction::new(&manifest, Space::Deadline, runs).run(&rig.reader.store).unwrap();
+            compaction::Compaction::new(&manifest, Space::Deadline.into(), runs)
+                .run(&rig.reader.store)
+                .unwrap();
         }
         rig.reader.due(9_000, usize::MAX, || ()).unwrap().is_empty()
     });

@@ -239,7 +239,7 @@ proptest! {
                     let name = format!("k{deadline_ms}");
                     rig.write_all(vec![
                         (Key::data(name.clone()), is_entered.then(|| record(deadline_ms, 0))),
-                        (Due { deadline_ms, name: name.into() }.entry(), is_entered.then(|| record(0, 0))),
+                        (Due { deadline_ms, key: Key::data(name) }.entry(), is_entered.then(|| record(0, 0))),
                     ]);
                 },
                 Step::Flush => rig.write(Key::all(), None),
@@ -279,21 +279,21 @@ fn keys_that_a_run_has_given_up_stay_out_of_later_compactions() {
     let mut rig = Rig::new(0);
     rig.fill(1);
     // This is what a compaction leaves when it stops after dropping every key before `prefix`.
-    let prefix = encoding::SortPrefix::of(Space::Data, &key(7).name);
+    let prefix = encoding::SortPrefix::of(Space::Data.into(), &key(7).name);
     let cut = |manifest: &mut Manifest| {
-        manifest.runs_mut(Space::Data)[0].cut(prefix);
+        manifest.runs_mut(Space::Data.into())[0].cut(prefix);
         true
     };
     rig.reader.store.versions.commit_edit(cut).unwrap();
     rig.model.retain(|key, _| {
-        key.space != Space::Data || encoding::SortPrefix::of(key.space, &key.name) >= prefix
+        key.space != Space::Data || encoding::SortPrefix::of(key.space.into(), &key.name) >= prefix
     });
     rig.check();
 
     rig.write(Key::data("large"), Some(record(2, 500_000)));
     rig.checkpoint(0);
     rig.settle();
-    eventually("a compaction", || rig.reader.store.versions.manifest().runs(Space::Data).len() == 1);
+    eventually("a compaction", || rig.reader.store.versions.manifest().runs(Space::Data.into()).len() == 1);
     rig.check();
 }
 
@@ -435,7 +435,9 @@ fn a_snapshot_outlasts_the_compaction_of_its_tables() {
     std::io::Read::read_exact(&mut source, &mut first).unwrap();
     sender.write(Key::data("larger"), Some(record(2, 16 << 20)));
     sender.fill(2);
-    eventually("a compaction", || sender.reader.store.versions.manifest().runs(Space::Data).len() == 1);
+    eventually("a compaction", || {
+        sender.reader.store.versions.manifest().runs(Space::Data.into()).len() == 1
+    });
 
     let staged = receiver.reader.stage(std::io::Read::chain(&first[..], source), Default::default()).unwrap();
     assert_eq!(*staged.checkpoint(), export.join().unwrap());

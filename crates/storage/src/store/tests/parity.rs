@@ -8,7 +8,7 @@ fn any_one_bad_page_of_a_table_is_mended_alone_and_no_horizon_moves() {
     rig.fill(1);
     rig.settle();
     let manifest = || rig.reader.store.versions.manifest();
-    let horizon = manifest().horizon(Space::Data);
+    let horizon = manifest().horizon(Space::Data.into());
     for trial in 0..40 {
         let tables = Vec::from_iter(manifest().tables().cloned());
         let table = &tables[trial / 4 % tables.len()];
@@ -20,6 +20,6 @@ fn any_one_bad_page_of_a_table_is_mended_alone_and_no_horizon_moves() {
         assert_eq!(rig.reader.repair(0, |_, _| None).unwrap().finished.len(), 1, "trial {trial}");
         rig.check();
     }
-    assert_eq!(manifest().horizon(Space::Data), horizon);
+    assert_eq!(manifest().horizon(Space::Data.into()), horizon);
     rig.reader.export(std::io::sink(), Default::default(), u64::MAX).unwrap();
 }

@@ -61,7 +61,7 @@ fn slots_move_to_another_store_with_all_that_they_own() {
         let owner = source.model[&Key::data(name.clone())].clone();
         source.write(Key::data(name.clone()), Some(Record { deadline_ms: Some(7), ..owner }));
         source.write(Key::data(name.clone()).deletion(), Some(record(1, 0)));
-        source.write(Due { deadline_ms: 7, name: name.into() }.entry(), Some(record(0, 0)));
+        source.write(Due { deadline_ms: 7, key: Key::data(name) }.entry(), Some(record(0, 0)));
     }
     source.fill(1);
     let slots = 4_000..=12_000;

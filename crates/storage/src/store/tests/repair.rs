@@ -13,7 +13,7 @@ impl Rig {
 
     /// Damages the first block of a run, and has that noticed.
     fn damage(&self, space: Space, run_at: usize) {
-        let table = self.reader.store.versions.manifest().runs(space)[run_at].tables[0].clone();
+        let table = self.reader.store.versions.manifest().runs(space.into())[run_at].tables[0].clone();
         let mut bytes = fs::read(&table.file.path).unwrap();
         flip_beyond_parity(&mut bytes, 3);
         fs::write(&table.file.path, bytes).unwrap();
@@ -38,7 +38,7 @@ impl Rig {
     /// Compacts one run and all older ones.
     fn compaction_from(&self, space: Space, run_at: usize) {
         let manifest = self.reader.store.versions.manifest();
-        compaction::Compaction::new(&manifest, space, run_at..manifest.runs(space).len())
+        compaction::Compaction::new(&manifest, space.into(), run_at..manifest.runs(space.into()).len())
             .run(&self.reader.store)
             .unwrap();
     }
@@ -116,7 +116,8 @@ fn a_peer_that_no_longer_has_the_old_values_says_so() {
     rig.damage_newest();
     (3..12).for_each(|timestamp| peer.fill(timestamp));
     eventually("a compaction", || {
-        peer.reader.store.versions.manifest().horizon(Space::Data) > rig.reader.store.memtable.sequence()
+        peer.reader.store.versions.manifest().horizon(Space::Data.into())
+            > rig.reader.store.memtable.sequence()
     });
     assert!(rig.repair_from(&peer).is_hopeless);
     assert!(matches!(rig.try_check(), Err(Error::Damaged { .. })));
@@ -151,19 +152,19 @@ fn repaired_and_purged<T>(memory_bytes: u64, meanwhile: impl FnOnce(&Store) -> T
     let seen = meanwhile(&rig.reader.store);
     // The peer can then send only all keys of the range.
     let forget = |manifest: &mut Manifest| {
-        manifest.forget_deletes(Space::Data, manifest.sequence);
+        manifest.forget_deletes(Space::Data.into(), manifest.sequence);
         true
     };
     peer.reader.store.versions.commit_edit(forget).unwrap();
-    let table = rig.reader.store.versions.manifest().runs(Space::Data)[0].tables[0].clone();
+    let table = rig.reader.store.versions.manifest().runs(Space::Data.into())[0].tables[0].clone();
     let intact = fs::read(&table.file.path).unwrap();
     rig.damage_newest();
     assert_eq!(rig.repair_from(&peer).finished.len(), 1);
     // Whoever still holds the old table finds it well again, as after a passing read error.
     fs::write(&table.file.path, intact).unwrap();
     let manifest = rig.reader.store.versions.manifest();
-    for table in &manifest.runs(Space::Data)[1].tables {
-        let purge = purge::Purge::new(&manifest, Space::Data, table.file.number).unwrap();
+    for table in &manifest.runs(Space::Data.into())[1].tables {
+        let purge = purge::Purge::new(&manifest, Space::Data.into(), table.file.number).unwrap();
         purge.carry_out(&rig.reader.store, u64::MAX).unwrap();
     }
     (rig, seen)
@@ -181,9 +182,12 @@ fn older_keys_that_a_repair_has_brought_into_a_run_survive_its_next_repair() {
 fn they_are_found_there_through_its_filter() {
     let (rig, ()) = repaired_and_purged(1 << 20, |_| ());
     let manifest = rig.reader.store.versions.manifest();
-    assert!(manifest.groups(Space::Data)[0].has_filter());
-    for (key, value) in manifest.runs(Space::Data)[0].tables[0].rows(Space::Data, 0).unwrap() {
-        assert_eq!(manifest.value_bytes(Space::Data, ..1, key.prefix, &key.name).unwrap(), Some(value.len()));
+    assert!(manifest.groups(Space::Data.into())[0].has_filter());
+    for (key, value) in manifest.runs(Space::Data.into())[0].tables[0].rows(Space::Data.into(), 0).unwrap() {
+        assert_eq!(
+            manifest.value_bytes(Space::Data.into(), ..1, key.prefix, &key.name).unwrap(),
+            Some(value.len())
+        );
     }
     rig.check();
 }
@@ -191,7 +195,7 @@ fn they_are_found_there_through_its_filter() {
 #[test]
 fn a_compaction_that_began_before_a_repair_does_not_undo_it() {
     let (rig, compaction) = repaired_and_purged(0, |store| {
-        compaction::Compaction::new(&store.versions.manifest(), Space::Data, 0..1)
+        compaction::Compaction::new(&store.versions.manifest(), Space::Data.into(), 0..1)
     });
     compaction.run(&rig.reader.store).unwrap();
     rig.check();
@@ -260,7 +264,7 @@ fn a_delete_that_peers_have_no_trace_of_does_not_come_undone() {
 
 /// Flips a bit in the first or the last block of the large run. A second call undoes that.
 fn flip(rig: &Rig, is_last: bool) {
-    let table = rig.reader.store.versions.manifest().runs(Space::Data)[1].tables[0].clone();
+    let table = rig.reader.store.versions.manifest().runs(Space::Data.into())[1].tables[0].clone();
     let mut bytes = fs::read(&table.file.path).unwrap();
     // The footer begins with the ends of the blocks.
     let end = &bytes[table.bytes() as usize + 4 * table.block_at(if is_last { 1.0 } else { 0.0 })..][..4];
@@ -354,7 +358,7 @@ fn a_patch_from_a_replay_in_memory_leaves_out_no_key() {
 
 /// Damages every block of a run, which makes one hole.
 fn damage_all_of(rig: &Rig, run_at: usize) {
-    let table = rig.reader.store.versions.manifest().runs(Space::Data)[run_at].tables[0].clone();
+    let table = rig.reader.store.versions.manifest().runs(Space::Data.into())[run_at].tables[0].clone();
     let mut bytes = fs::read(&table.file.path).unwrap();
     let end = &bytes[table.bytes() as usize + 4 * table.block_at(1.0)..][..4];
     let end = u32::from_le_bytes(end.try_into().unwrap()) as usize;
@@ -376,7 +380,7 @@ fn a_hole_is_filled_from_peers_that_each_have_a_part_of_it() {
             flip(peer, is_last);
             peer.reader.repair(0, |_, _| None).unwrap();
             let forget = |manifest: &mut Manifest| {
-                manifest.forget_deletes(Space::Data, manifest.sequence);
+                manifest.forget_deletes(Space::Data.into(), manifest.sequence);
                 true
             };
             if forgets_deletes[usize::from(is_last)] {
@@ -496,7 +500,7 @@ fn a_flush_also_hides_the_keys_that_wait_to_be_saved() {
     let memtable = Memtable::new(0, 0);
     for numbers in [[0, 1], [2, 3], [4, 5]] {
         if numbers == [2, 3] {
-            memtable.remove_all();
+            memtable.remove_all([skein_data::Database::ZERO].into_iter().collect());
         }
         numbers.into_iter().for_each(|number| _ = memtable.put(&key(number), Some(&record(1, 4))));
         memtable.end_write();
@@ -506,9 +510,12 @@ fn a_flush_also_hides_the_keys_that_wait_to_be_saved() {
         let mut rows = 0;
         memtable.history(space, [0, until], |_| rows += 1).map(|hides_runs| (rows, hides_runs))
     };
-    assert_eq!([1, 2, 3].map(|until| history(Space::Data, until)), [None, Some((1, true)), Some((2, true))]);
     assert_eq!(
-        [1, 2, 3].map(|until| history(Space::Token, until)),
+        [1, 2, 3].map(|until| history(Space::Data.into(), until)),
+        [None, Some((1, true)), Some((2, true))]
+    );
+    assert_eq!(
+        [1, 2, 3].map(|until| history(Space::Token.into(), until)),
         [None, Some((2, false)), Some((3, false))]
     );
 }
@@ -519,7 +526,7 @@ fn such_a_table_is_not_rewritten_while_another_hole_waits() {
     let writes = [(key(1), Some(record(2, 4))), (key(3), Some(record(2, 4)))];
     let [rig, peer] = ahead_and_behind(&[&writes, &[(key(1), None)]]);
     rig.damage(Space::Data, 1);
-    assert_eq!(rig.reader.store.versions.manifest().runs(Space::Data).len(), 3);
+    assert_eq!(rig.reader.store.versions.manifest().runs(Space::Data.into()).len(), 3);
     rig.damage(Space::Data, 2);
     peer.damage(Space::Data, 0);
     let repairs = rig.repair_from_replay(&peer, &writes[1..], &[key(1)]);
@@ -531,7 +538,7 @@ fn such_a_table_is_not_rewritten_while_another_hole_waits() {
 
 #[test]
 fn a_lost_entry_of_the_expiry_index_is_made_anew_from_its_key() {
-    let entry = |number, deadline_ms| Due { deadline_ms, name: key(number).name }.entry();
+    let entry = |number, deadline_ms| Due { deadline_ms, key: key(number) }.entry();
     let writes = [(key(1), Some(record(7, 4))), (entry(1, 7), Some(record(0, 8))), (entry(1, 6), None)];
     let [rig, peer] = ahead_and_behind(&[&writes]);
     rig.damage(Space::Deadline, 0);
@@ -581,7 +588,7 @@ fn patches_with_gaps_never_add_up_to_a_wrong_value() {
                 rig.settle();
             }
             let (store, manifest) = (&rig.reader.store, rig.reader.store.versions.manifest());
-            if let Some(run) = rng.choice(manifest.runs(Space::Data)).filter(|run| !run.is_damaged()) {
+            if let Some(run) = rng.choice(manifest.runs(Space::Data.into())).filter(|run| !run.is_damaged()) {
                 let table = &run.tables[0];
                 if rng.bool() {
                     let file = fs::OpenOptions::new().write(true).open(&table.file.path).unwrap();
@@ -589,7 +596,7 @@ fn patches_with_gaps_never_add_up_to_a_wrong_value() {
                     drop(table.verify(|_| ()));
                 } else if rng.u8(..4) == 0 {
                     drop(
-                        purge::Purge::new(&manifest, Space::Data, table.file.number)
+                        purge::Purge::new(&manifest, Space::Data.into(), table.file.number)
                             .unwrap()
                             .carry_out(store, u64::MAX),
                     );

@@ -95,7 +95,8 @@ fn a_write_that_the_disk_lost_does_not_bring_back_the_table_before() {
         rig.write(key(1), Some(record(timestamp, 40)));
         rig.checkpoint(0);
         rig.settle();
-        let path = rig.reader.store.versions.manifest().runs(Space::Data)[0].tables[0].file.path.clone();
+        let path =
+            rig.reader.store.versions.manifest().runs(Space::Data.into())[0].tables[0].file.path.clone();
         before.push((fs::read(&path).unwrap(), path));
     }
     // The two tables are alike in all but the value.

@@ -23,7 +23,7 @@ impl Rig {
         garbage::estimate(
             store,
             &store.versions.manifest(),
-            Space::Data,
+            Space::Data.into(),
             true,
             |_| false,
             &Default::default(),
@@ -83,12 +83,12 @@ fn what_a_compaction_has_taken_over_is_garbage_only_once_that_compaction_is_gone
     let mut rig = Rig::new(0);
     rig.set(0..1_000, Some(0));
     let mut manifest = Manifest::clone(&rig.reader.store.versions.manifest());
-    manifest.runs_mut(Space::Data)[0].first = encoding::SortPrefix::END;
+    manifest.runs_mut(Space::Data.into())[0].first = encoding::SortPrefix::END;
     let estimate = |is_compacting| {
         garbage::estimate(
             &rig.reader.store,
             &manifest,
-            Space::Data,
+            Space::Data.into(),
             false,
             |_| is_compacting,
             &Default::default(),

@@ -97,9 +97,7 @@ impl History {
         let mut keys = vec![Key::all().deletion()];
         for key in (0..NAMES).map(name) {
             if let Some(Record { value, deadline_ms, .. }) = state.get(&key) {
-                keys.extend(
-                    deadline_ms.map(|deadline_ms| Due { deadline_ms, name: key.name.clone() }.entry()),
-                );
+                keys.extend(deadline_ms.map(|deadline_ms| Due { deadline_ms, key: key.clone() }.entry()));
                 if let Some(collection) = value.collection() {
                     keys.extend(collection.page_keys(&key));
                 }
@@ -194,7 +192,7 @@ impl Rig {
         let manifest = self.reader.store.versions.manifest();
         let spaces = [Space::Data, Space::Data, Space::Page, Space::Deadline, Space::Deletion];
         let space = rng.choice(spaces).unwrap();
-        let table = rng.choice(manifest.runs(space)).and_then(|run| rng.choice(&run.tables));
+        let table = rng.choice(manifest.runs(space.into())).and_then(|run| rng.choice(&run.tables));
         match (rng.u8(..12), table) {
             (0..=5, _) => {
                 self.replay(history, rng.usize(..12));

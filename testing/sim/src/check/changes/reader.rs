@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use skein_changes::{Cursor, Frame, Merge, Sign, Want};
-use skein_data::{Change, Roster, ShardId, Timestamp};
+use skein_data::{Change, Databases, Roster, ShardId, Timestamp};
+
 use skein_protocol::{Index, Stretch};
 
 use crate::check::{CheckResult, Invariant, Violation, ensure};
@@ -133,11 +134,12 @@ pub(super) fn check(
 }
 
 /// A transaction's timestamp, whether it flushes, and the parts that do more. A shard without slots need not be read for its flush.
-fn essence<'a>(parts: &[(ShardId, &'a Change)]) -> (Timestamp, bool, Vec<(ShardId, &'a Change)>) {
-    let does_more = |(_, change): &(_, &Change)| !change.flushes || change.rows().next().is_some();
+fn essence<'a>(parts: &[(ShardId, &'a Change)]) -> (Timestamp, Databases, Vec<(ShardId, &'a Change)>) {
+    let does_more =
+        |(_, change): &(_, &Change)| change.flushed().is_empty() || change.rows().next().is_some();
     (
         parts[0].1.timestamp,
-        parts.iter().any(|(_, change)| change.flushes),
+        parts.iter().flat_map(|(_, change)| change.flushed().iter()).collect(),
         parts.iter().copied().filter(does_more).collect(),
     )
 }

@@ -14,13 +14,13 @@ pub(super) fn check(
     lists: &Lists,
 ) -> CheckResult {
     // A collection's commands need a server, so here it only has to exist.
-    let (mut rows, mut keys) = (Records::new(), BTreeMap::<Blob, Option<Blob>>::new());
+    let (mut rows, mut keys) = (Records::new(), BTreeMap::<Key, Option<Blob>>::new());
     let (mut saved_tokens, mut last_savers) = (Vec::new(), BTreeMap::new());
     for parts in all.chunk_by(|one, next| one.1.timestamp == next.1.timestamp) {
         lists.check(parts[0].1.timestamp, &rows)?;
-        if parts.iter().any(|(_, change)| change.flushes) {
-            rows.write(vec![(Key::all(), None)]);
-            keys.clear();
+        for database in parts.iter().flat_map(|(_, change)| change.flushed().iter()) {
+            rows.write(vec![(database.all_keys(), None)]);
+            keys.retain(|key, _| key.database != database);
         }
         for (shard, change) in parts {
             for (key, row) in change.rows() {
@@ -31,7 +31,7 @@ pub(super) fn check(
                 }
                 rows.write(vec![(key, record)]);
             }
-            change.edits.iter().for_each(|edit| apply(&mut keys, edit.key.clone(), &edit.op));
+            change.edits.iter().for_each(|edit| apply(&mut keys, edit.whole_key(), &edit.op));
         }
     }
     // A move neither copies nor drops a forgotten token, so another owner may have saved its name anew.
@@ -63,21 +63,21 @@ pub(super) fn check(
         }
     }
     let held = stored().filter(|(key, _)| key.space == Space::Data);
-    let held = BTreeMap::from_iter(held.map(|(key, record)| (key.name.clone(), record.string().cloned())));
-    let extra = rows.keys().find(|key| key.space == Space::Data && !held.contains_key(&key.name));
+    let held = BTreeMap::from_iter(held.map(|(key, record)| (key.clone(), record.string().cloned())));
+    let extra = rows.keys().find(|key| key.space == Space::Data && !held.contains_key(key));
     ensure!(extra.is_none(), Invariant::Changes, "the rows keep {extra:?}");
     ensure!(keys == held, Invariant::Changes, "the edits make {keys:?}, but there are {held:?}");
     Ok(())
 }
 
-fn apply(keys: &mut BTreeMap<Blob, Option<Blob>>, key: Blob, op: &EditOp) {
+fn apply(keys: &mut BTreeMap<Key, Option<Blob>>, key: Key, op: &EditOp) {
     let old = keys.remove(&key).flatten();
     let new = match op {
         EditOp::Set { value, .. } => Some(value.clone()),
         EditOp::Add(by) => {
             Some(old.and_then(|old| parse_integer(&old)).unwrap_or(0).wrapping_add(*by).to_string().into())
         }
-        EditOp::Delete => return,
+        EditOp::Delete | EditOp::Flush => return,
         EditOp::Command { .. } => old,
     };
     keys.insert(key, new);

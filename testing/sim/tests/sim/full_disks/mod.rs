@@ -172,7 +172,7 @@ fn a_full_shard_reads_for_other_shards_unless_it_would_log_large_values() -> Tes
 #[test]
 fn a_full_shard_answers_for_the_tokens_that_it_knows_and_saves_no_more() -> TestResult {
     let ask = |cluster: &mut TestCluster, name: &str, purpose, steps: &str| -> TestResult<_> {
-        let key = Key { space: Space::Token, name: name.to_owned().into() };
+        let key = Key { space: Space::Token, ..Key::data(name.to_owned()) };
         let ticket = cluster.ask_under(Some(Token { key, sent_ms: None, purpose }), "s0b", steps)?;
         cluster.run(30 * DELAY_US)?;
         Ok(cluster.world.reply(ticket).cloned().ok_or("no reply")?)
