@@ -31,4 +31,4 @@ The budget goes by `/health`. With `/safe-to-stop` as the probe, one dead node w
 | Container file | | Everything, for want of an engine |
 | Kubernetes | The manifests against the schemas of 1.37. `install` with a mock `kubectl`, twice. The 12 pods' own commands as local processes of user 6379, with other paths and ports, which formed a healthy cluster | Any cluster, so neither scheduling, volumes nor evictions |
 
-Only the first row is in CI.
+CI has the first row, and runs `install` against a stand-in for `kubectl`. Updates [go by evictions](bugs/rolling-update-ignores-the-budget.md).

@@ -91,15 +91,9 @@ fn the_feed_passes_over_no_write_to_a_new_shard_whose_source_has_lost_the_move()
 }
 
 #[test]
-fn the_feed_shows_no_half_of_a_transaction_of_all_shards_after_a_lost_move() {
-    let mut cluster = Cluster::start(2);
-    let (cursor, [seat, wallet]) =
-        (Lines::start(&cluster).stop(), [0, 1].map(|shard| cluster.key(shard, "n")));
-    cluster.resize("add-shard");
-    // The new shard has slots only for a while, and the shard that is not rolled back gets them.
-    cluster.roll_back_some_after(&SECOND, || {
-        cluster.move_slots("8192-16383", 2);
-        cluster.ask("s0a", &["MULTI", "FLUSHALL", &format!("MSET {seat} moved {wallet} moved"), "EXEC"]);
+fn the_feed_passes_over_no_write_to_a_new_shard_that_has_passed_the_slots_of_a_lost_move_on() {
+    let (cluster, cursor) = lose_a_move_to_a_new_shard(|cluster, [seat, wallet]| {
+        [wallet, seat].into_iter().for_each(|key| overwrite(cluster, key));
         cluster.move_slots("8192-16383", 0);
     });
     until_it_fails(&cluster, &cursor, &[]);
