@@ -24,7 +24,7 @@ The floor is now the time at which the new cluster opens, by the median of its n
 | The command's own clock, or the highest leader's | One clock that is a day ahead would block all tokens for a day, since a floor never goes back. |
 
 A fast client's lost token can have a `SENT` after the opening, and then has the same bytes as a new one. No rule can tell those apart. But a token is never dated before its `SENT`, so the backup shows the leads of recent clients. The restore waits
-until the greatest has passed since it began, up to a minute, and warns of greater ones. A client that had sent nothing for longer than its lead does not show.
+until the greatest has passed since it began, up to a minute, and warns of greater ones. The lead is measured against the backup's moment, so it is short by the age of the client's last token. A model testing this had a clock 3 s ahead, backed up 1 s after its last booking, and restored at once: both lost bookings booked anew.
 
 A following backup now reports to the nodes every 5 s, from beside its work, and says that it follows. It used to report between two steps, and so not while it took a new base. `SkeinBackupBehind` fires at 30 s. The readers' lag was no use for that:
 it knows nothing of uploads, and a backup that has finished looks like one that has died.
