@@ -33,9 +33,10 @@ mod reader;
 mod scripts;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use skein_data::{Answer, Blob, ExpiryOp, Key, Op, Record, SlotMap, Step, Transaction, Value, Version};
-use skein_protocol::{Mark, Message, NodeId, Routing, Settings, Ticket, Timing};
+use skein_data::{Answer, Blob, ExpiryOp, Key, Op, Part, Record, SlotMap, Step, Transaction, Value, Version};
+use skein_protocol::{Mark, Message, NodeId, Request, Routing, Settings, Ticket, Timing, TxnId};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::facts::Facts;
@@ -262,7 +263,19 @@ impl Case {
         };
         let who_leads =
             (0..6).map(|node| Kept::new(Input::Message(id(node), Message::Routing(Routing::WhoLeads))));
-        for input in [self.tick, self.tick].into_iter().chain(who_leads) {
+        // There are no heartbeats. In their place a read's confirmation shows followers that their shard's time runs, so an heir knows its writes' ages.
+        let reads = [0, DOOMED].map(|leader| {
+            let steps = vec![Step { position: 0, key: Key::data(KEYS[leader / 3]), op: Op::Exists }];
+            let part = Part::from(Transaction { steps, token: None });
+            let txn = TxnId {
+                delegate: id(leader),
+                origin: Default::default(),
+                incarnation: 0,
+                sequence: u64::MAX,
+            };
+            Kept::new(Input::Message(id(leader), Request::Read(txn, Arc::new(part.into())).into()))
+        });
+        for input in [self.tick].into_iter().chain(reads).chain([self.tick]).chain(who_leads) {
             (0..6).for_each(|node| self.give(&mut state, node, input));
             while !state.in_flight.is_empty() {
                 let ([_, to], message) = state.in_flight.remove(0);
