@@ -52,14 +52,16 @@ impl ActiveExpiry {
     #[inline]
     pub fn advance(&mut self, scheduler: Option<&mut Scheduler>, delegate: &mut Delegate, cx: &mut Context) {
         if self.found.is_empty() && !self.is_behind && self.last.is_none() && cx.now_us < self.search_us {
-            return scheduler.into_iter().for_each(|scheduler| scheduler.expiry_debt().set_behind(false));
+            return scheduler
+                .into_iter()
+                .for_each(|scheduler| scheduler.throttle.expiry_debt.set_behind(false));
         }
         let Some(scheduler) = scheduler else {
             (self.last, self.is_behind) = (None, false);
             return self.found.clear();
         };
         scheduler.set_has_deadlines(self.has_deadlines);
-        let debt = scheduler.expiry_debt();
+        let debt = &mut scheduler.throttle.expiry_debt;
         debt.pay(delegate.take_reaped());
         debt.set_behind(self.is_behind);
         let at_once = cx.settings.limits.expired_at_once;

@@ -19,7 +19,7 @@ pub const LIMITS: &[(&str, usize)] = &[
     ("protocol::Delegate", 92),
     ("protocol::Group", 185),
     ("protocol::Replica", 84),
-    ("protocol::Scheduler", 203),
+    ("protocol::Scheduler", 95),
 ];
 
 /// The number of methods, by `crate::Type`.

@@ -14,7 +14,7 @@
 use skein_data::{Applied, Due, ShardId, View};
 
 use super::flow::Objection;
-use super::{Ending, Entry, Env, Open, Owner, Scheduler};
+use super::{Ending, Entry, Env, Open, Owner, Queues, Scheduler, queues};
 use crate::{Contention, Mark, NodeId, Notice, Outcome, Request, Routing, TxnId};
 
 impl Open {
@@ -50,7 +50,7 @@ impl Scheduler {
             env.cx.send(asker, Routing::NotLeader(None));
         } else {
             // The other destinations have probably proposed it, and it blocks their keys until they are told.
-            self.queriers.entry(id).or_default().extend(env.audience(id, destinations));
+            self.ends.queriers.entry(id).or_default().extend(env.audience(id, destinations));
             self.abandon(id, why, env);
         }
     }
@@ -64,6 +64,10 @@ impl Scheduler {
         }
     }
 
+    pub(super) fn abandon_all(&mut self, ids: Vec<TxnId>, why: Mark, env: &mut Env) {
+        ids.into_iter().for_each(|id| self.abandon(id, why, env));
+    }
+
     /// Abandons a transaction because of what its `run` has shown.
     pub(super) fn abandon_after_run(&mut self, id: TxnId, why: Objection, run: &Applied, env: &mut Env) {
         self.abandon(id, tell_delegate(id, why, env), env);
@@ -72,15 +76,20 @@ impl Scheduler {
 
     /// Gives up what flow control finds to be stalled in the way of others, or waiting behind a transaction in doubt.
     pub(super) fn shed(&mut self, store: &impl View, env: &mut Env) {
-        self.find_stalls(env).into_iter().for_each(|id| self.abandon(id, Mark::AbandonedInTheWay, env));
+        let stalled = self.stall_timeout.find_stalls((&self.open, &mut self.conflicts, &self.overlay), env);
+        self.abandon_all(stalled, Mark::AbandonedInTheWay, env);
         for lock in self.conflicts.waiters_if_any_in_doubt(env.cx) {
-            let Some(doubt) = self.doubt_before(lock, store, env.cx) else { continue };
+            let Some(doubt) = self.queues().doubt_before(lock, &self.stall_timeout, store, env.cx) else {
+                continue;
+            };
             match self.conflicts.owner(lock) {
-                Owner::Reads => self.refuse_reads(lock, doubt, env),
+                Owner::Reads => self.reader().refuse_reads(lock, doubt, env),
                 Owner::Transaction(id)
-                    if self.open[&id].may_be_abandoned() && !self.outwaits_handover(&self.open[&id], env) =>
+                    if self.open[&id].may_be_abandoned()
+                        && !queues!(self).outwaits_handover(&self.open[&id], env) =>
                 {
-                    env.cx.send(id.delegate, self.contention(id, &self.open[&id].part, doubt, env.cx));
+                    env.cx
+                        .send(id.delegate, queues!(self).contention(id, &self.open[&id].part, doubt, env.cx));
                     self.abandon(id, doubt.mark(), env);
                 }
                 Owner::Transaction(_) => {}
@@ -88,19 +97,9 @@ impl Scheduler {
         }
     }
 
-    /// Takes out the due keys at which an expiry could be abandoned, together with that of all the others in its transaction.
-    pub fn leave_obstructed(&self, due: &mut Vec<Due>) {
-        let row = |due: &Due| self.overlay.find(&due.key);
-        if self.conflicts.has_backpressure() {
-            due.retain(|due| !row(due).is_some_and(|row| self.conflicts.is_obstructed(row)));
-        }
-    }
-
     /// Gives up what should wait no longer at the throttle. A read is dropped, and its delegate asks again or refuses.
     pub(super) fn shed_throttled(&mut self, env: &mut Env) {
-        for id in self.throttled_before_flush() {
-            self.abandon(id, Mark::AbandonedInTheWay, env);
-        }
+        self.abandon_all(self.throttle.throttled_before_flush(queues!(self)), Mark::AbandonedInTheWay, env);
         // They must wait in a window of their key's. Here they fill their delegate's window for the shard, which cheap requests need too.
         for id in self.throttle.take_crowded_reads(env.cx) {
             env.cx.send(id.delegate, Notice::Contended(id, Contention { at: 0, stalled_us: None }));
@@ -118,4 +117,14 @@ impl Scheduler {
 fn tell_delegate(id: TxnId, Objection { mark, notice }: Objection, env: &mut Env) -> Mark {
     notice.into_iter().for_each(|notice| env.cx.send(id.delegate, notice));
     mark
+}
+
+impl Queues<'_> {
+    /// Takes out the due keys at which an expiry could be abandoned, together with that of all the others in its transaction.
+    pub fn leave_obstructed(&self, due: &mut Vec<Due>) {
+        let row = |due: &Due| self.overlay.find(&due.key);
+        if self.conflicts.has_backpressure() {
+            due.retain(|due| !row(due).is_some_and(|row| self.conflicts.is_obstructed(row)));
+        }
+    }
 }

@@ -12,11 +12,11 @@ use skein_data::{Applied, Timestamp, TokenWindow, Verdict, View};
 use smallvec::{SmallVec, smallvec};
 
 use super::certify::Run;
-use super::delivering::Unannounced;
+use super::ends::Unannounced;
 use super::flow::PartCosts;
 use super::overlay::Located;
 use super::timekeeping::TokenDate;
-use super::{Env, Open, Owner, Scheduler};
+use super::{Env, Open, Owner, Queues, Scheduler};
 use crate::context::Context;
 use crate::{Decision, Event, Mark, PreparedPart, TxnId};
 
@@ -30,29 +30,7 @@ impl Open {
 }
 
 impl Scheduler {
-    /// Whether a part would get its lock at once at `timestamp`. Only keys that others have claimed are examined.
-    pub(super) fn is_uncontended(
-        &self,
-        id: TxnId,
-        (part, located): (&PreparedPart, &Located),
-        timestamp: Timestamp,
-        is_script: bool,
-        store: &impl View,
-        cx: &mut Context,
-    ) -> bool {
-        if self.conflicts.has_slot_lock()
-            || part.takes_snapshot().is_some()
-            || part.control().is_some()
-            || part.has_listed_keys()
-        {
-            return false;
-        }
-        let contested = part
-            .claims_by(|key| located.row(key, &self.overlay).filter(|&row| self.conflicts.is_claimed(row)));
-        self.conflicts.would_pass((id, part), contested, timestamp, is_script, &self.overlay.over(store), cx)
-    }
-
-    /// Logs the delivery of a part that has [run alone](Self::run_alone).
+    /// Logs the delivery of a part that has [run alone](super::Runner::run_alone).
     pub(super) fn deliver_alone(
         &mut self,
         id: TxnId,
@@ -107,9 +85,9 @@ impl Scheduler {
             && open.program.is_none()
             && (self.open[&ahead].program.is_none() || self.open[&ahead].others().next().is_some())
             && !self.throttle.holds(id)
-            && !self.is_ahead(id, store, env)
+            && !self.runner().is_ahead(id, store, env)
             && self.conflicts.may_pass_as_script(lock, &self.overlay.over(store), env.cx)
-            && let Some(run) = self.certify(id, Run::Vote(timestamp), store, env)
+            && let Some(run) = self.runner().certify(id, Run::Vote(timestamp), store, env)
         {
             self.throttle.charge(run.cost.total_bytes(), env.cx);
             self.run_without_vote(id, self.open[&id].needs_date(&run), store, env);
@@ -132,10 +110,11 @@ impl Scheduler {
             true => self.present_window(id, env.cx),
             false => self.timekeeper.dating_token(proposed.window),
         };
-        let mut skipped = self.run_skipped(id, Run::Vote(timestamp), env);
+        let mut skipped = self.runner().run_skipped(id, Run::Vote(timestamp), env);
         skipped.iter_mut().for_each(|applied| applied.settle_alone(&part, window));
+        let allowance = self.throttle.allowance(env);
         let applied =
-            skipped.or_else(|| self.run_alone(&part, window, timestamp, self.allowance(env), store, env));
+            skipped.or_else(|| self.runner().run_alone(&part, window, timestamp, allowance, store, env));
         let Some(applied) = applied else {
             self.throttle.charge_attempt(env.cx);
             return self.throttle.defer(id, None, false, env.cx);
@@ -172,9 +151,33 @@ impl Scheduler {
             Decision { timestamp, verdicts, spans_origins: false }
         };
         let delivered = self.deliver_unvoted(id, &part, applied, decide, TokenDate::new(logged, window), env);
-        self.announce_on_commit(id, Some(delivered));
+        self.ends.announce_on_commit(id, Some(delivered));
         let open = self.open.get_mut(&id).expect("it is open until a majority holds its delivery");
         open.progress.end();
         open.lock = self.conflicts.keep_for_delivered_script(open.lock, &mut self.overlay);
+    }
+}
+
+impl Queues<'_> {
+    /// Whether a part would get its lock at once at `timestamp`. Only keys that others have claimed are examined.
+    pub(super) fn is_uncontended(
+        &self,
+        id: TxnId,
+        (part, located): (&PreparedPart, &Located),
+        timestamp: Timestamp,
+        is_script: bool,
+        store: &impl View,
+        cx: &mut Context,
+    ) -> bool {
+        if self.conflicts.has_slot_lock()
+            || part.takes_snapshot().is_some()
+            || part.control().is_some()
+            || part.has_listed_keys()
+        {
+            return false;
+        }
+        let contested = part
+            .claims_by(|key| located.row(key, self.overlay).filter(|&row| self.conflicts.is_claimed(row)));
+        self.conflicts.would_pass((id, part), contested, timestamp, is_script, &self.overlay.over(store), cx)
     }
 }

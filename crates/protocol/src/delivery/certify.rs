@@ -1,7 +1,7 @@
 //! Running a part on the leader's data, which gives its verdict and its writes. Nothing here changes that data.
 //!
-//! Each run has an [allowance](Scheduler::allowance) from flow control. An open transaction that needs more is queued at the
-//! throttle, and takes the same [step](Scheduler::step) again when it is served.
+//! Each run has an [allowance](super::Throttle::allowance) from flow control. An open transaction that needs more is queued at the
+//! throttle, and takes the same [step](super::Scheduler::step) again when it is served.
 
 use skein_data::{
     Applied, BatchVerdict, MemberVerdict, Part, Rejection, StepError, Timestamp, TokenWindow, Verdict, View,
@@ -10,7 +10,8 @@ use skein_data::{
 
 use super::flow::{LOGGING_FACTOR, PartCosts};
 use super::overlay::Located;
-use super::{Env, Open, Scheduler};
+use super::{Env, Open, Runner, queues};
+use crate::context::Context;
 use crate::{Decision, PreparedPart, TxnId};
 
 /// What a part is run for.
@@ -44,7 +45,7 @@ fn rejection_of(part: &Part) -> Verdict {
     Verdict::No(Rejection::Failed { position, error: StepError::TooExpensive })
 }
 
-impl Scheduler {
+impl Runner<'_> {
     /// Runs an open transaction's part. Returns `None` if it is throttled.
     pub(super) fn certify(
         &mut self,
@@ -56,7 +57,9 @@ impl Scheduler {
         if self.throttle.holds(id) {
             return None;
         }
-        if let Some(applied) = self.run_by_slots(id, run).or_else(|| self.run_skipped(id, run, env)) {
+        if let Some(applied) =
+            self.slots.run_by_slots(id, self.open, run).or_else(|| self.run_skipped(id, run, env))
+        {
             return Some(applied);
         }
         let decision = if let Run::Delivery(decision) = run { Some(decision) } else { None };
@@ -64,7 +67,7 @@ impl Scheduler {
             self.read_for_waiters(&self.open[&id].part.clone(), store, env.cx);
         }
         let kept = decision.and_then(|decision| self.take_kept_run(id, decision, store));
-        let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.allowance(env));
+        let (Open { proposed, part, .. }, allowance) = (&self.open[&id], self.throttle.allowance(env));
         let known_bytes =
             part.handling_bytes().max(LOGGING_FACTOR * decision.map_or(0, Decision::size_bytes));
         let (budget, view) = (env.cx.settings.limits.budget(allowance), self.overlay.over(store));
@@ -133,5 +136,13 @@ impl Scheduler {
         }
         applied.settle_alone(part, window);
         Some(applied)
+    }
+
+    /// Keeps the stream entries that `part` may remove, if blocked clients wait for them.
+    #[inline]
+    pub(super) fn read_for_waiters(&mut self, part: &Part, store: &impl View, cx: &Context) {
+        let Self { missed_entries, awaited, timekeeper, .. } = self;
+        let bytes = missed_entries.read_for_waiters(part, awaited, queues!(self), timekeeper, store, cx);
+        self.throttle.charge(bytes, cx);
     }
 }

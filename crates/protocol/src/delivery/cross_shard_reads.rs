@@ -6,7 +6,7 @@
 use skein_data::Verdict;
 
 use super::reads::Reads;
-use super::{Env, Open};
+use super::{Env, Open, Throttle};
 use crate::context::Context;
 use crate::{Decision, Mark, PreparedPart, TxnId};
 
@@ -36,6 +36,7 @@ impl Reads {
         id: TxnId,
         open: &mut Open,
         decision: &Decision,
+        throttle: &mut Throttle,
         env: &mut Env,
     ) {
         let Ok(own) = open.proposed.destinations.binary_search(&env.cx.me.shard) else { return };
@@ -48,6 +49,6 @@ impl Reads {
         // A delegate that receives only the sizes of the values retries the read.
         let verdict = open.withheld.take().filter(|_| vote_counts);
         let verdict = verdict.unwrap_or_else(|| decision.verdicts[own].clone());
-        self.answer_once_committed(id, verdict, needs, env);
+        self.answer_once_committed(id, verdict, needs, throttle, env);
     }
 }

@@ -23,7 +23,7 @@ use skein_data::{Applied, Claim, Key, Map, Sharing, Timestamp, TokenWindow, Verd
 use super::certify::Run;
 use super::flow::PartCosts;
 use super::scripts::{NoRerun, Rerunning};
-use super::{Env, Open, Scheduler};
+use super::{Env, LockId, Open, Queues, Runner, Scheduler, queues};
 use crate::context::Context;
 use crate::learner::Others;
 use crate::{Mark, PreparedPart, TxnId};
@@ -50,6 +50,19 @@ impl ContendedKeys {
         cx.count_steps(self.until_us.len());
         self.until_us.retain(|_, until_us| cx.now_us < *until_us);
     }
+
+    /// Whether the script writes a key that others of several shards write too, or lately have.
+    fn note_rivals(&mut self, lock: LockId, queues: Queues, cx: &Context) -> bool {
+        let mut is_contended = false;
+        for &(row, _) in queues.conflicts.claims(lock).iter().filter(|(_, claim)| *claim == Claim::Write) {
+            let key = queues.overlay.key(row);
+            if queues.conflicts.has_rival(lock, row) {
+                self.until_us.insert(key.clone(), cx.now_us + cx.timing.failover_us());
+            }
+            is_contended |= !self.until_us.is_empty() && self.contains(key, cx);
+        }
+        is_contended
+    }
 }
 
 impl Scheduler {
@@ -58,8 +71,10 @@ impl Scheduler {
         if self.throttle.holds(id) {
             return;
         }
-        let is_contended = self.note_rivals(id, env.cx);
-        let others = env.learner.others(id, timestamp, |validity| self.is_valid(id, validity, env));
+        let is_contended = self.contended.note_rivals(self.open[&id].lock, queues!(self), env.cx);
+        let others = env.learner.others(id, timestamp, |validity| {
+            self.open[&id].is_valid(validity, self.leader.ballot(), self.timekeeper.window(env.cx).now_ms)
+        });
         match others.filter(|_| self.open[&id].progress.is_final()) {
             Some(Others::Voted(verdicts)) => {
                 self.run_last(id, timestamp, &verdicts, is_contended, store, env)
@@ -70,25 +85,12 @@ impl Scheduler {
         }
     }
 
-    /// Whether the script writes a key that others of several shards write too, or lately have.
-    fn note_rivals(&mut self, id: TxnId, cx: &Context) -> bool {
-        let (lock, mut is_contended) = (self.open[&id].lock, false);
-        for &(row, _) in self.conflicts.claims(lock).iter().filter(|(_, claim)| *claim == Claim::Write) {
-            let key = self.overlay.key(row);
-            if self.conflicts.has_rival(lock, row) {
-                self.contended.until_us.insert(key.clone(), cx.now_us + cx.timing.failover_us());
-            }
-            is_contended |= !self.contended.until_us.is_empty() && self.contended.contains(key, cx);
-        }
-        is_contended
-    }
-
     fn vote_unless_stale(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
         let lock = self.open[&id].lock;
         if self.conflicts.follows_delivered(lock, timestamp, &self.overlay.over(store), env.cx) {
             return;
         }
-        let Some(run) = self.certify(id, Run::Vote(timestamp), store, env) else { return };
+        let Some(run) = self.runner().certify(id, Run::Vote(timestamp), store, env) else { return };
         if matches!(&run.verdict, Verdict::Stale(snapshot) if !snapshot.is_mistimed) {
             self.throttle.charge(run.cost.total_bytes(), env.cx);
             self.open.get_mut(&id).expect("it was just seen").awaits_others = true;
@@ -117,11 +119,12 @@ impl Scheduler {
         let open @ &Open { ref part, lock, .. } = &self.open[&id];
         let (old, is_timed) = (part.clone(), part.has_seen_lifetime() || open.has_read_time());
         let window = self.present_window(id, env.cx);
-        let budget = env.cx.settings.limits.budget(self.allowance(env));
+        let budget = env.cx.settings.limits.budget(self.throttle.allowance(env));
         let is_stale = (is_contended && self.contended.was_amended)
             || old.is_stale(window.time(), budget, &self.overlay.over(store));
         let may_commit = !others.iter().any(|verdict| matches!(verdict, Verdict::Stale(_)));
-        let rerun = ((is_stale || is_timed) && may_commit).then(|| self.rerun_own(id, window, store, env));
+        let rerun =
+            ((is_stale || is_timed) && may_commit).then(|| self.runner().rerun_own(id, window, store, env));
         let amended = match rerun {
             Some(Err(NoRerun::Throttled)) => return self.throttle.defer(id, None, false, env.cx),
             Some(Ok(fresh)) if is_timed || fresh != old => {
@@ -140,13 +143,13 @@ impl Scheduler {
             return self.leave_to_vote(id);
         }
         let part = amended.as_ref().map_or(&old, |(fresh, _)| fresh);
-        self.read_for_waiters(part, store, env.cx);
-        let Some(run) = self.run_unsettled(part, window, timestamp, store, env) else {
+        self.runner().read_for_waiters(part, store, env.cx);
+        let Some(run) = self.runner().run_unsettled(part, window, timestamp, store, env) else {
             self.throttle.charge_attempt(env.cx);
             return self.throttle.defer(id, None, false, env.cx);
         };
         let objection = self.open[&id].lacks_room(id, part.disk_bytes(&run), env);
-        if let Some(objection) = objection.or_else(|| self.objection_to_vote(id, &run, env)) {
+        if let Some(objection) = objection.or_else(|| queues!(self).objection_to_vote(id, &run, env)) {
             return self.abandon_after_run(id, objection, &run, env);
         }
         match amended {
@@ -159,7 +162,9 @@ impl Scheduler {
         env.cx.mark(Mark::DecidedLast);
         self.deliver_in_turn(id, window, run, others, env);
     }
+}
 
+impl Runner<'_> {
     /// This shard's part of a new run, if that leaves the others as they are.
     fn rerun_own(
         &mut self,
@@ -193,7 +198,7 @@ impl Scheduler {
         store: &impl View,
         env: &Env,
     ) -> Option<Applied> {
-        let budget = env.cx.settings.limits.budget(self.allowance(env));
+        let budget = env.cx.settings.limits.budget(self.throttle.allowance(env));
         let run = run_within(budget, part, window, timestamp, &self.overlay.over(store))?;
         (part.logging_bytes(&run.verdict) <= budget.allowance_bytes).then_some(run)
     }

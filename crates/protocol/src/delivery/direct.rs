@@ -35,11 +35,12 @@ impl Scheduler {
                 if decision.size_bytes() <= most_bytes {
                     return Some(Provisional::Write { index, decision });
                 }
-                self.announce_on_commit(id, Some((index, decision)));
+                self.ends.announce_on_commit(id, Some((index, decision)));
             }
             Request::Read(id, part) if self.turns.is_empty() => {
                 self.throttle.charge(RECORD_COST_BYTES, env.cx);
-                let read = self.fetching_for(id, store, env, |it, env| it.on_read(id, part, store, env))?;
+                let read =
+                    self.fetching_for(id, store, env, |it, env| it.reader().on_read(id, part, store, env))?;
                 if is_witnessed && read.is_settled && read.bytes <= most_bytes {
                     return Some(Provisional::Witnessed {
                         term: env.group.term(env.cx),
@@ -50,7 +51,7 @@ impl Scheduler {
                     let round = env.group.leader().read_index.request();
                     return Some(Provisional::Read { round, verdict: read.verdict });
                 }
-                self.reads.keep(Some(read), env);
+                self.reads.keep(Some(read), &mut self.throttle, env);
             }
             other => self.receive(env.cx.me, other, store, env),
         }

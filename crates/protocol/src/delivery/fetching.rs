@@ -14,7 +14,7 @@ use skein_data::{Cost, Key, Map, View};
 
 use super::flow::PartCosts;
 use super::overlay::RowId;
-use super::{Env, Scheduler};
+use super::{Env, Fetcher, Scheduler};
 use crate::context::Context;
 use crate::{Effect, Fetch, Fetched, PreparedPart, Running, TxnId};
 
@@ -91,11 +91,29 @@ impl Scheduler {
         let (before, _running) = (store.miss_count(), Running::enter(id));
         let result = work(self, env);
         if store.miss_count() != before {
-            self.set_aside(id, store, env.cx);
+            self.fetcher().set_aside(id, store, env.cx);
         }
         result
     }
 
+    /// Starts the fetches that may start, and resumes one that is over. Returns whether there was one.
+    pub(super) fn advance_fetches(&mut self, store: &impl View, env: &mut Env) -> bool {
+        self.fetcher().start_fetches(env.cx);
+        let has_time = self.throttle.has_time(env.cx);
+        let Some(id) = self.fetches.ready.pop_front_if(|_| has_time) else { return false };
+        self.fetches.get(id).stage = Stage::Resumed;
+        match self.throttle.take_back(id) {
+            Some(request) if self.fetches.holder == Some(id) => {
+                self.throttle.defer(id, request, true, env.cx)
+            }
+            Some(request) => self.resume(id, request, store, env),
+            None => self.fetcher().release_fetched(id),
+        }
+        true
+    }
+}
+
+impl Fetcher<'_> {
     #[cold]
     fn set_aside(&mut self, id: TxnId, store: &impl View, cx: &Context) {
         let open = self.open.get(&id).map(|open| &open.part);
@@ -121,30 +139,18 @@ impl Scheduler {
         }
     }
 
-    /// Starts the fetches that may start, and resumes one that is over. Returns whether there was one.
-    pub(super) fn advance_fetches(&mut self, store: &impl View, env: &mut Env) -> bool {
+    fn start_fetches(&mut self, cx: &mut Context) {
         while self.fetches.cheap_under_way < MAX_CHEAP_FETCHES
             && let Some(id) = self.fetches.cheap.pop_front()
         {
-            self.start_fetch(id, false, env.cx);
+            self.start_fetch(id, false, cx);
         }
         while self.fetches.holder.is_none()
             && let Some(id) = self.fetches.expensive.pop_front()
         {
             self.fetches.holder = Some(id);
-            self.start_fetch(id, true, env.cx);
+            self.start_fetch(id, true, cx);
         }
-        let has_time = self.has_time(env.cx);
-        let Some(id) = self.fetches.ready.pop_front_if(|_| has_time) else { return false };
-        self.fetches.get(id).stage = Stage::Resumed;
-        match self.throttle.take_back(id) {
-            Some(request) if self.fetches.holder == Some(id) => {
-                self.throttle.defer(id, request, true, env.cx)
-            }
-            Some(request) => self.resume(id, request, store, env),
-            None => self.release_fetched(id),
-        }
-        true
     }
 
     fn start_fetch(&mut self, id: TxnId, is_expensive: bool, cx: &mut Context) {
@@ -155,7 +161,7 @@ impl Scheduler {
         let Waiting { part, missed, .. } = self.fetches.get(id);
         let (part, missed) = (part.clone(), missed.clone());
         self.pin_for(id, part.lookups().map(|(_, key)| key).chain([&missed]), cx);
-        let (ballot, first) = (self.ballot(), self.overlay.row(&missed));
+        let (ballot, first) = (self.ballot, self.overlay.row(&missed));
         if !self.overlay.lacks(first) {
             return self.fetches.ready.push_back(id);
         }
@@ -180,7 +186,7 @@ impl Scheduler {
 
     pub fn on_fetched(&mut self, Fetched { fetch, records, further }: Fetched, cx: &mut Context) {
         let Fetch { ballot, id, keys, is_expensive, .. } = fetch;
-        if ballot != self.ballot() {
+        if ballot != self.ballot {
             return;
         }
         self.fetches.cheap_under_way -= usize::from(!is_expensive);

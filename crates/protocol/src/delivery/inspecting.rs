@@ -2,13 +2,13 @@
 
 use skein_multicast::Phase;
 
-use super::{Open, Owner, Scheduler};
+use super::{Open, Owner, Queues};
 use crate::{Pending, WaitReason};
 
-impl Scheduler {
+impl Queues<'_> {
     /// The open transactions that were proposed, or inherited, before `before_us`.
-    pub fn pending(&self, before_us: u64) -> impl Iterator<Item = Pending> {
-        self.open.iter().filter(move |(_, open)| open.timers.opened_us < before_us).map(|(&id, open)| {
+    pub fn pending(self, before_us: u64) -> impl Iterator<Item = Pending> {
+        self.open.iter().filter(move |(_, open)| open.timers.opened_us < before_us).map(move |(&id, open)| {
             Pending {
                 id,
                 since_us: open.timers.opened_us,

@@ -8,7 +8,7 @@
 use skein_data::{Applied, Claim, Timestamp, Verdict, View};
 
 use super::open::KeptRun;
-use super::{Open, Scheduler};
+use super::{Open, Runner};
 use crate::{Decision, TxnId};
 
 /// A run that costs more is not kept, so that a transaction in doubt holds little more memory than its part.
@@ -32,7 +32,7 @@ impl Open {
     }
 }
 
-impl Scheduler {
+impl Runner<'_> {
     /// What a replay of a decided transaction would give, if that follows from the run of its vote.
     pub(super) fn take_kept_run(
         &mut self,

@@ -19,9 +19,9 @@ use std::collections::BTreeMap;
 
 use skein_data::Ownership;
 
-use super::{Env, Scheduler};
+use super::{Open, OpenTxns, Queues};
 use crate::context::Context;
-use crate::{Effect, Index, Mark, TxnId};
+use crate::{Effect, Index, TxnId};
 
 /// Each has a copy of the names in the memtable, and keeps the store's files from being deleted.
 const MAX_SNAPSHOTS: usize = 8;
@@ -106,29 +106,25 @@ impl KeySnapshots {
     fn tell_host(&self, cx: &mut Context) {
         cx.emit(Effect::KeepKeySnapshots(self.0.keys().copied().collect()));
     }
-}
 
-impl Scheduler {
-    /// Drops the snapshots that nobody will read, and abandons the transactions that would hold up all writers for long.
-    pub(super) fn sweep_key_snapshots(&mut self, env: &mut Env) {
-        let (now_us, timing) = (env.cx.now_us, &env.cx.timing);
-        let (mut unwanted, mut in_the_way) = (Vec::new(), Vec::new());
-        for (&id, snapshot) in &self.key_snapshots.0 {
-            match self.open.get(&id) {
-                Some(open) => {
-                    let is_slow = now_us - open.timers.opened_us > timing.failover_us();
-                    let blocks = self.conflicts.waits_for_doubt(open.lock)
-                        || (is_slow && self.conflicts.has_waiters(open.lock));
-                    in_the_way.extend((blocks && open.may_be_abandoned()).then_some(id));
-                }
-                None => {
-                    let has_lapsed = now_us - snapshot.renewed_us
-                        > LEASE_INTERVALS * timing.forget_us.max(timing.refuse_us);
-                    unwanted.extend((has_lapsed || snapshot.taken.is_none()).then_some(id));
-                }
-            }
-        }
-        in_the_way.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedKeySnapshot, env));
-        unwanted.into_iter().for_each(|id| self.key_snapshots.on_keep(id, false, env.cx));
+    /// The transactions that should be abandoned, because they would hold up all writers for long.
+    pub(super) fn in_the_way(&self, Queues { open, conflicts, .. }: Queues, cx: &Context) -> Vec<TxnId> {
+        let is_in_the_way = |open: &Open| {
+            let is_slow = cx.now_us - open.timers.opened_us > cx.timing.failover_us();
+            let blocks =
+                conflicts.waits_for_doubt(open.lock) || (is_slow && conflicts.has_waiters(open.lock));
+            blocks && open.may_be_abandoned()
+        };
+        self.0.keys().copied().filter(|id| open.get(id).is_some_and(is_in_the_way)).collect()
+    }
+
+    /// Drops the snapshots that nobody will read.
+    pub(super) fn drop_unwanted(&mut self, open: &OpenTxns, cx: &mut Context) {
+        let lease_us = LEASE_INTERVALS * cx.timing.forget_us.max(cx.timing.refuse_us);
+        let unwanted = self.0.iter().filter(|(id, snapshot)| {
+            let has_lapsed = cx.now_us - snapshot.renewed_us > lease_us;
+            !open.contains_key(id) && (has_lapsed || snapshot.taken.is_none())
+        });
+        Vec::from_iter(unwanted.map(|(&id, _)| id)).into_iter().for_each(|id| self.on_keep(id, false, cx));
     }
 }

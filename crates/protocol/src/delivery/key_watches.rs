@@ -16,9 +16,9 @@
 use std::collections::BTreeMap;
 
 use skein_data::script::Listing;
-use skein_data::{Blob, Database, Glob, Key, Op, Part, Space, Step, Timestamp, WalkResult, Write};
+use skein_data::{Blob, Database, Glob, Key, Op, Ownership, Part, Space, Step, Timestamp, WalkResult, Write};
 
-use super::{LockId, Open, Scheduler};
+use super::{Conflicts, LockId, Open, OpenTxns, Scheduler};
 use crate::TxnId;
 use crate::context::Context;
 
@@ -223,32 +223,31 @@ impl KeyWatches {
     pub fn clear(&mut self) {
         *self = Self { confirmed: self.confirmed, confirmed_of_dropped: self.confirmed, ..Self::default() };
     }
-}
 
-impl Scheduler {
     /// Takes the deadlines that a leg of a walk has found.
-    pub fn watch_deadlines(
+    fn on_walked(
         &mut self,
         database: Database,
         leg: &WalkResult,
         deadlines_ms: &[(usize, u64)],
+        clock: u64,
         cx: &mut Context,
     ) {
         for &(at, deadline_ms) in deadlines_ms {
-            if !self.key_watches.all.is_empty() {
-                self.key_watches.on_seen(
-                    &database.key(leg.keys[at].0.clone()),
-                    (false, Some(deadline_ms)),
-                    self.leader.clock(),
-                    cx,
-                );
+            if !self.all.is_empty() {
+                self.on_seen(&database.key(leg.keys[at].0.clone()), (false, Some(deadline_ms)), clock, cx);
             }
         }
     }
 
     /// Whether no key can match a pattern of the transaction's scripts and be unknown to them, or have gone unnoticed.
-    pub(super) fn confirm_lists(&mut self, id: TxnId, cx: &mut Context) -> bool {
-        let Self { open: all, conflicts, key_watches, slots, .. } = self;
+    pub(super) fn confirm_lists(
+        &mut self,
+        id: TxnId,
+        (all, conflicts): (&OpenTxns, &mut Conflicts),
+        ownership: &Ownership,
+        cx: &mut Context,
+    ) -> bool {
         let Open { part, proposed, lock, .. } = &all[&id];
         if !part.has_listed_keys() {
             return true;
@@ -265,12 +264,12 @@ impl Scheduler {
         let holds = part.listings().all(|(key, listing)| {
             spoilers.extend(rivals.spoilers(key.database, listing));
             let misses_shards =
-                key.space == Space::All && slots.ownership.has_shards_beyond(&proposed.destinations);
-            spoilers.is_empty() && !misses_shards && key_watches.vouches_for(key.database, listing, cx)
+                key.space == Space::All && ownership.has_shards_beyond(&proposed.destinations);
+            spoilers.is_empty() && !misses_shards && self.vouches_for(key.database, listing, cx)
         });
         spoilers.into_iter().for_each(|lock| conflicts.note_spoiled_list(lock));
         if let Some(place) = place.filter(|_| holds) {
-            key_watches.on_confirmed(part, place);
+            self.on_confirmed(part, place);
         }
         holds
     }
@@ -327,4 +326,16 @@ fn data_writes(part: &Part) -> impl Iterator<Item = &Step> {
 
 fn is_among(sorted: &[Blob], name: &[u8]) -> bool {
     sorted.binary_search_by(|it| it[..].cmp(name)).is_ok()
+}
+
+impl Scheduler {
+    pub fn watch_deadlines(
+        &mut self,
+        database: Database,
+        leg: &WalkResult,
+        deadlines_ms: &[(usize, u64)],
+        cx: &mut Context,
+    ) {
+        self.key_watches.on_walked(database, leg, deadlines_ms, self.leader.clock(), cx);
+    }
 }

@@ -90,7 +90,7 @@ impl Scheduler {
     pub(super) fn review_late_writes(&mut self, env: &mut Env) {
         if env.cx.monotonic_us >= self.late_writes.valid_until_us {
             let paused = self.late_writes.review(&self.open, env.cx);
-            paused.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, env));
+            self.abandon_all(paused, Mark::AbandonedOverdue, env);
         }
     }
 }

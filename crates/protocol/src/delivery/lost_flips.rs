@@ -12,7 +12,7 @@ use std::sync::Arc;
 use skein_data::{Control, ControlOp, Handover, MapChanges, Timestamp, Verdict};
 use skein_multicast::Phase;
 
-use super::{Env, Open, Scheduler};
+use super::{Env, Open, OpenTxns, Scheduler, Slots};
 use crate::learner::Learned;
 use crate::{Decision, NodeId, Outcome, Request, Routing, TxnId};
 
@@ -20,23 +20,9 @@ use crate::{Decision, NodeId, Outcome, Request, Routing, TxnId};
 const LATEST_MOVES: usize = 64;
 
 impl Scheduler {
-    /// Comes before the answer to a status query.
-    pub(super) fn tell_of_lost_flips(&self, asker: NodeId, id: TxnId, env: &mut Env) {
-        let MapChanges { roster, moved } = &env.cx.settings.required_moves;
-        let ends = [asker.shard, env.cx.me.shard];
-        let mut moved = Vec::from_iter(moved.iter().copied().filter(|range| ends.contains(&range.owner)));
-        moved.sort_by_key(|range| Reverse(range.epoch));
-        moved.truncate(LATEST_MOVES);
-        moved.sort_by_key(|range| range.first);
-        if !moved.is_empty() && !self.open.contains_key(&id) {
-            let news = MapChanges { roster: roster.clone(), moved };
-            env.cx.send(asker, Routing::Roster(news.into()));
-        }
-    }
-
     /// Whether a refusal is not to be acted on. If the question or its answer is lost, the next status query brings another refusal.
     pub(super) fn doubts_refusal(&mut self, id: TxnId, env: &mut Env) -> bool {
-        let flip = self.open.get(&id).filter(|open| self.flipped(open).is_some());
+        let flip = self.open.get(&id).filter(|open| self.slots.flipped(open).is_some());
         let Some(open) = flip else { return false };
         let may_be_decided = open.progress.is_undecided() && !open.may_be_abandoned();
         let other = open.others().next().filter(|_| may_be_decided);
@@ -54,11 +40,11 @@ impl Scheduler {
 
     /// Takes a transaction that the other shard has refused to be decided, if it is a flip that is known to have been. Returns whether so.
     fn finish_lost_flip(&mut self, id: TxnId, env: &mut Env) -> bool {
-        let epoch_of = |open| self.known_epoch(open, env);
+        let epoch_of = |open| self.slots.known_epoch(open, env);
         let Some(timestamp) = self.open.get(&id).and_then(epoch_of) else { return false };
         // Of several attempts at one flip, another may be the one that was decided.
         env.cx.count_steps(self.open.len());
-        if self.open.values().filter_map(|open| self.known_epoch(open, env)).count() > 1 {
+        if self.open.values().filter_map(|open| self.slots.known_epoch(open, env)).count() > 1 {
             return false;
         }
         let verdicts = [(); 2].map(|()| Verdict::Yes(Vec::new())).into();
@@ -66,13 +52,15 @@ impl Scheduler {
         self.on_learned(id, &Learned::Outcome(Outcome::Decided(decision)), env);
         true
     }
+}
 
+impl Slots {
     /// The slots, if this is a flip of the shard's move.
     fn flipped(&self, open: &Open) -> Option<Handover> {
         let Control { handover, action: ControlOp::Flip { id, .. } } = open.part.control()? else {
             return None;
         };
-        self.slots.ownership.state().moving.filter(|moving| moving.id == *id).map(|_| *handover)
+        self.ownership.state().moving.filter(|moving| moving.id == *id).map(|_| *handover)
     }
 
     /// When the slots are known to have gone to the target, if this is an undecided flip of the shard's move that can have had that timestamp.
@@ -85,5 +73,19 @@ impl Scheduler {
             _ => open.progress.is_undecided() && open.proposed.timestamp <= hint.epoch,
         };
         (fits && hint.owner == handover.to).then_some(hint.epoch)
+    }
+}
+
+/// Comes before the answer to a status query.
+pub(super) fn tell_of_lost_flips(asker: NodeId, id: TxnId, open: &OpenTxns, env: &mut Env) {
+    let MapChanges { roster, moved } = &env.cx.settings.required_moves;
+    let ends = [asker.shard, env.cx.me.shard];
+    let mut moved = Vec::from_iter(moved.iter().copied().filter(|range| ends.contains(&range.owner)));
+    moved.sort_by_key(|range| Reverse(range.epoch));
+    moved.truncate(LATEST_MOVES);
+    moved.sort_by_key(|range| range.first);
+    if !moved.is_empty() && !open.contains_key(&id) {
+        let news = MapChanges { roster: roster.clone(), moved };
+        env.cx.send(asker, Routing::Roster(news.into()));
     }
 }

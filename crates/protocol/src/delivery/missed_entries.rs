@@ -10,7 +10,8 @@ use skein_data::{
     CollectionOp, Key, Op, Output, Part, Step, StreamId, StreamOp, Timestamp, Verdict, View, run_within,
 };
 
-use super::Scheduler;
+use super::overlay::Layered;
+use super::{AwaitedKeys, Queues, Timekeeper};
 use crate::context::Context;
 use crate::{DRIFT, Index};
 
@@ -78,41 +79,60 @@ impl MissedEntries {
             self.bytes -= bytes;
         }
     }
-}
 
-impl Scheduler {
-    /// Call it before running a part.
+    /// Call it before running a part. Returns the cost.
     #[inline]
-    pub(super) fn read_for_waiters(&mut self, part: &Part, store: &impl View, cx: &Context) {
-        if self.awaited.is_empty() {
-            return;
+    pub(super) fn read_for_waiters(
+        &mut self,
+        part: &Part,
+        awaited: &AwaitedKeys,
+        queues: Queues,
+        timekeeper: &mut Timekeeper,
+        store: &impl View,
+        cx: &Context,
+    ) -> u64 {
+        if awaited.is_empty() {
+            return 0;
         }
         let mut left_bytes = ALLOWANCE_BYTES;
-        let flushed = part.flushes().then(|| self.awaited.keys().filter(|key| self.owes_entries(key)));
+        let flushed = part.flushes().then(|| awaited.keys().filter(|key| awaited.owes_entries(key, queues)));
         let flushed = Vec::from_iter(flushed.into_iter().flatten().cloned());
         let steps = part.steps.iter().filter(|step| may_remove_entries(&step.op));
         for key in steps.map(|step| &step.key).chain(&flushed) {
             let mut below = StreamId::MAX;
-            while let Some((after, waiter)) = self.awaited.last_reader(key, below)
+            while let Some((after, waiter)) = awaited.last_reader(key, below)
                 && left_bytes > 0
-                && !self.conflicts.delays_reads(self.overlay.find(key))
+                && !queues.conflicts.delays_reads(queues.overlay.find(key))
             {
-                let cost_bytes = self.read_for((key.clone(), after, waiter), left_bytes, store, cx);
+                let cost_bytes = self.read_for(
+                    (key.clone(), after, waiter),
+                    left_bytes,
+                    queues.overlay.over(store),
+                    timekeeper,
+                    cx,
+                );
                 (left_bytes, below) = (left_bytes.saturating_sub(cost_bytes + RESULT_BYTES as u64), after);
             }
         }
-        self.throttle.charge(ALLOWANCE_BYTES - left_bytes, cx);
+        ALLOWANCE_BYTES - left_bytes
     }
 
     /// Returns the cost.
-    fn read_for(&mut self, wanted: Wanted, allowance: u64, store: &impl View, cx: &Context) -> u64 {
-        if self.missed_entries.results.contains_key(&wanted) {
+    fn read_for(
+        &mut self,
+        wanted: Wanted,
+        allowance: u64,
+        view: Layered<impl View>,
+        timekeeper: &mut Timekeeper,
+        cx: &Context,
+    ) -> u64 {
+        if self.results.contains_key(&wanted) {
             return 0;
         }
         let step = |op: StreamOp| Step { position: 0, key: wanted.0.clone(), op: op.into() };
         let steps = [StreamOp::after(wanted.1, u64::MAX), StreamOp::Length].map(step).into();
-        let (read, window) = (Part { steps, ..Part::default() }, self.timekeeper.window(cx));
-        let (budget, view) = (cx.settings.limits.budget(allowance), self.overlay.over(store));
+        let (read, window) = (Part { steps, ..Part::default() }, timekeeper.window(cx));
+        let budget = cx.settings.limits.budget(allowance);
         let Some(run) = run_within(budget, &read, window, Timestamp::default(), &view) else {
             return allowance;
         };
@@ -123,11 +143,7 @@ impl Scheduler {
         {
             let (is_whole, needs) =
                 (length == Output::Integer(entries.items().len() as i64), view.rests_on());
-            self.missed_entries.insert(
-                wanted,
-                Found { entries, is_whole, read_us: cx.monotonic_us, needs },
-                bytes,
-            );
+            self.insert(wanted, Found { entries, is_whole, read_us: cx.monotonic_us, needs }, bytes);
         }
         run.cost.total_bytes()
     }

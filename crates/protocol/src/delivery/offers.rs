@@ -12,13 +12,13 @@
 use skein_data::{Applied, Precision};
 
 use super::flow::PartCosts;
-use super::{Env, Scheduler};
-use crate::{Event, Mark, Offer, TxnId, Validity};
+use super::{Env, Open, Queues};
+use crate::{Ballot, Event, Mark, Offer, TxnId, Validity};
 
 /// A decider allows for a clock that runs this many times as fast as its own.
 const RATE_SLACK: u64 = 2;
 
-impl Scheduler {
+impl Queues<'_> {
     /// The offer for a part that has got its lock, and whose `run` needs a date.
     pub(super) fn offer(&self, id: TxnId, run: Applied, now_ms: u64, env: &mut Env) -> Option<Offer> {
         let open = &self.open[&id];
@@ -36,11 +36,13 @@ impl Scheduler {
             Offer { verdict: run.verdict, validity: Validity { after, for_ms } }
         })
     }
+}
 
-    /// Whether an offer on a script that this leader has proposed is still true.
-    pub(super) fn is_valid(&mut self, id: TxnId, Validity { after, for_ms }: Validity, env: &Env) -> bool {
+impl Open {
+    /// Whether an offer on a script that the leader of `ballot` has proposed is still true.
+    pub(super) fn is_valid(&self, Validity { after, for_ms }: Validity, ballot: Ballot, now_ms: u64) -> bool {
         // Both shards count whole milliseconds.
-        let age_ms = self.time_ms(env.cx) - self.open[&id].proposed.window.now_ms + 1;
-        after == self.ballot() && RATE_SLACK * age_ms < for_ms.into()
+        let age_ms = now_ms - self.proposed.window.now_ms + 1;
+        after == ballot && RATE_SLACK * age_ms < for_ms.into()
     }
 }

@@ -143,6 +143,13 @@ impl std::ops::Index<&TxnId> for OpenTxns {
     }
 }
 
+impl std::ops::IndexMut<&TxnId> for OpenTxns {
+    #[inline]
+    fn index_mut(&mut self, id: &TxnId) -> &mut Open {
+        self.get_mut(id).expect("the transaction is open")
+    }
+}
+
 impl Open {
     pub fn new(
         progress: Progress,

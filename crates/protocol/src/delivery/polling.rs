@@ -2,15 +2,15 @@
 
 use skein_data::{Op, Step, slot_of};
 
-use super::{Env, Scheduler};
-use crate::channels::Backlog;
+use super::OpenTxns;
+use crate::channels::HeldPolls;
 use crate::context::Context;
 use crate::{NodeId, Poll};
 
-impl Scheduler {
-    pub(super) fn on_poll(&mut self, from: NodeId, poll: Poll, cx: &Context) {
-        let open = self.open.iter().take_while(|_| poll.check > Some(0));
-        self.polls.hold(
+impl HeldPolls {
+    pub(in crate::delivery) fn on_poll(&mut self, from: NodeId, poll: Poll, open: &OpenTxns, cx: &Context) {
+        let open = open.iter().take_while(|_| poll.check > Some(0));
+        self.hold(
             from,
             (poll, false),
             open.filter(|(_, open)| open.part.publishes()).map(|(id, _)| *id).collect(),
@@ -19,7 +19,13 @@ impl Scheduler {
     }
 
     /// The new subscribers hear only these `slots`, so no other message need be waited for.
-    pub(super) fn on_check(&mut self, from: NodeId, (poll, slots): (Poll, Vec<[u16; 2]>), cx: &Context) {
+    pub(in crate::delivery) fn on_check(
+        &mut self,
+        from: NodeId,
+        (poll, slots): (Poll, Vec<[u16; 2]>),
+        open: &OpenTxns,
+        cx: &Context,
+    ) {
         let is_heard = |slot: u16| {
             slots
                 .get(slots.partition_point(|&[_, last]| last < slot))
@@ -27,12 +33,7 @@ impl Scheduler {
         };
         let is_for_them =
             |step: &Step| matches!(step.op, Op::Publish(_)) && is_heard(slot_of(&step.key.name));
-        let awaited = self.open.iter().filter(|(_, open)| open.part.steps.iter().any(is_for_them));
-        self.polls.hold(from, (poll, true), awaited.map(|(id, _)| *id).collect(), cx);
-    }
-
-    #[inline]
-    pub fn answer_polls(&mut self, backlog: &Backlog, env: &mut Env) {
-        self.polls.answer(backlog, env.txn_table, |id| self.open.contains_key(id), env.cx);
+        let awaited = open.iter().filter(|(_, open)| open.part.steps.iter().any(is_for_them));
+        self.hold(from, (poll, true), awaited.map(|(id, _)| *id).collect(), cx);
     }
 }

@@ -24,7 +24,7 @@ use skein_data::{Claim, Key, Map, ShardId, Timestamp, Verdict, View, run_within}
 
 use super::flow::{Backpressure, Objection, PartCosts};
 use super::overlay::Located;
-use super::{Env, LockId, Owner, Scheduler};
+use super::{Env, LockId, Owner, Reader, Throttle, queues};
 use crate::context::Context;
 use crate::{Index, Mark, Message, PreparedPart, Request, TxnId};
 
@@ -41,8 +41,6 @@ pub(super) struct Reads {
     confirmed: Vec<Evaluated>,
     /// The size of the verdicts in both.
     answer_bytes: u64,
-    /// The size of those among them that are not cheap.
-    large_answer_bytes: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -57,23 +55,32 @@ pub(super) struct Evaluated {
     pub is_settled: bool,
 }
 
+/// A read, with its time of arrival.
+type WaitingRead = (TxnId, Arc<PreparedPart>, u64);
+
 /// The waiting reads of one set of keys.
 #[derive(Clone, Debug, Default)]
 struct ReadBatch {
-    /// Each read, with its time of arrival.
-    reads: Vec<(TxnId, Arc<PreparedPart>, u64)>,
+    reads: Vec<WaitingRead>,
     /// The batch has no lock, so that writers can pass, and takes one at this time.
     yielded_until_us: Option<u64>,
 }
 
 impl Reads {
     /// Sends a verdict that needs no confirmation, as soon as the log is committed up to `needs`.
-    pub fn answer_once_committed(&mut self, id: TxnId, verdict: Verdict, needs: Index, env: &mut Env) {
+    pub fn answer_once_committed(
+        &mut self,
+        id: TxnId,
+        verdict: Verdict,
+        needs: Index,
+        throttle: &mut Throttle,
+        env: &mut Env,
+    ) {
         if needs <= env.group.commit() {
             return env.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), env.cx);
         }
         let bytes = verdict.size_bytes() as u64;
-        self.count_answer(bytes, env.cx);
+        self.count_answer(bytes, throttle, env.cx);
         self.confirmed.push(Evaluated { id, verdict, bytes, needs, is_settled: false });
     }
 
@@ -92,30 +99,22 @@ impl Reads {
         self.locked.keys().copied()
     }
 
-    pub fn large_answer_bytes(&self) -> u64 {
-        self.large_answer_bytes
-    }
-
     /// Keeps a read, if it has been evaluated, until the next round confirms it.
     #[inline]
-    pub fn keep(&mut self, evaluated: Option<Evaluated>, env: &mut Env) {
+    pub fn keep(&mut self, evaluated: Option<Evaluated>, throttle: &mut Throttle, env: &mut Env) {
         if let Some(read) = evaluated {
-            self.count_answer(read.bytes, env.cx);
+            self.count_answer(read.bytes, throttle, env.cx);
             self.evaluated.push_back((env.group.leader().read_index.request(), read));
         }
     }
 
-    fn count_answer(&mut self, bytes: u64, cx: &Context) {
+    fn count_answer(&mut self, bytes: u64, throttle: &mut Throttle, cx: &Context) {
         self.answer_bytes += bytes;
-        self.large_answer_bytes += if_large(bytes, cx);
+        throttle.on_answer_kept(bytes, cx);
     }
 }
 
-fn if_large(bytes: u64, cx: &Context) -> u64 {
-    if bytes > cx.settings.limits.cheap_bytes { bytes } else { 0 }
-}
-
-impl Scheduler {
+impl Reader<'_> {
     /// If it can be evaluated at once, returns it. The caller must then see to its confirmation and its answer.
     pub(super) fn on_read(
         &mut self,
@@ -133,7 +132,7 @@ impl Scheduler {
             return None;
         }
         let handling_bytes = part.handling_bytes();
-        if handling_bytes > self.allowance(env) {
+        if handling_bytes > self.throttle.allowance(env) {
             self.defer_read(id, part, env);
             return None;
         }
@@ -151,9 +150,14 @@ impl Scheduler {
 
     /// Has a read wait for the writers of its keys.
     fn queue_read(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
-        let doubt = self.doubt_before_reads(&part.claims_by(|key| self.overlay.find(key)), store, env.cx);
+        let doubt = queues!(self).doubt_before_reads(
+            &part.claims_by(|key| self.overlay.find(key)),
+            self.stall_timeout,
+            store,
+            env.cx,
+        );
         if let Some(backpressure) = doubt {
-            return env.cx.send(id.delegate, self.contention(id, &part, backpressure, env.cx));
+            return env.cx.send(id.delegate, queues!(self).contention(id, &part, backpressure, env.cx));
         }
         let keys: Vec<_> = part.claims().into_iter().map(|(key, _)| key).collect();
         if !self.reads.waiting.contains_key(&keys) {
@@ -171,18 +175,19 @@ impl Scheduler {
         let voted = self.conflicts.highest_delaying(claims.iter().map(|(row, _)| *row));
         // No shard has that number, so no transaction has that timestamp.
         let timestamp = Timestamp { counter: voted.unwrap_or(0), shard: ShardId::MAX };
-        let lock = self.conflicts.enter(Owner::Reads, claims, timestamp, is_sparse, &mut self.overlay);
+        let lock = self.conflicts.enter(Owner::Reads, claims, timestamp, is_sparse, self.overlay);
         self.conflicts.wake(lock);
         self.reads.locked.insert(lock, (keys, timestamp));
         env.cx.mark(Mark::ReadQueued);
     }
 
     fn unlock_reads(&mut self, lock: LockId) -> Vec<Key> {
-        self.conflicts.leave(lock, &mut self.overlay);
+        self.conflicts.leave(lock, self.overlay);
         self.reads.locked.remove(&lock).expect("the lock is held by reads").0
     }
 
-    pub(super) fn step_reads(&mut self, lock: LockId, store: &impl View, env: &mut Env) {
+    /// Returns the reads of a batch that has got its lock, which the caller must [evaluate](Self::evaluate) at once.
+    pub(super) fn step_reads(&mut self, lock: LockId, store: &impl View, env: &mut Env) -> Vec<WaitingRead> {
         let (keys, timestamp) = &self.reads.locked[&lock];
         let clear = !keys.iter().any(|key| self.conflicts.delays_reads(self.overlay.find(key)));
         if clear || self.conflicts.may_pass(lock, *timestamp, &self.overlay.over(store), env.cx) {
@@ -195,11 +200,10 @@ impl Scheduler {
                     .waiting
                     .insert(keys, ReadBatch { reads: Vec::new(), yielded_until_us: Some(until_us) });
             }
-            for (id, part, _) in reads {
-                self.reads.waiting_count -= 1;
-                self.fetching_for(id, store, env, |it, env| it.evaluate(id, part, store, env));
-            }
+            self.reads.waiting_count -= reads.len();
+            return reads;
         }
+        Vec::new()
     }
 
     /// Sends reads that wait for a transaction in doubt back to their delegates, so that writers can pass.
@@ -207,7 +211,7 @@ impl Scheduler {
         let keys = &self.reads.locked[&lock].0;
         for (id, part, _) in self.reads.waiting.remove(keys).unwrap_or_default().reads {
             self.reads.waiting_count -= 1;
-            env.cx.send(id.delegate, self.contention(id, &part, backpressure, env.cx));
+            env.cx.send(id.delegate, queues!(self).contention(id, &part, backpressure, env.cx));
         }
         self.unlock_reads(lock);
         env.cx.mark(Mark::ReadYielded);
@@ -239,7 +243,7 @@ impl Scheduler {
 
     pub(super) fn evaluate(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
         let read = self.evaluate_at(id, &part, &self.overlay.locate(&part), store, env);
-        self.reads.keep(read, env);
+        self.reads.keep(read, self.throttle, env);
     }
 
     fn evaluate_at(
@@ -252,12 +256,12 @@ impl Scheduler {
     ) -> Option<Evaluated> {
         if let Err(Objection { notice, .. }) = self.slots.screen(id, part, env.cx) {
             notice.into_iter().for_each(|notice| env.cx.send(id.delegate, notice));
-            self.reads.answer_once_committed(id, Verdict::Moved, 0, env);
+            self.reads.answer_once_committed(id, Verdict::Moved, 0, self.throttle, env);
             return None;
         }
         if let Some((verdict, needs)) = self.missed_entries.answer(part, env.cx) {
             let bytes = verdict.size_bytes() as u64;
-            if bytes > self.allowance(env) {
+            if bytes > self.throttle.allowance(env) {
                 self.defer_read(id, part.clone(), env);
                 return None;
             }
@@ -265,7 +269,7 @@ impl Scheduler {
             return Some(Evaluated { id, verdict, bytes, needs, is_settled: false });
         }
         let window = self.timekeeper.window(env.cx);
-        let budget = env.cx.settings.limits.budget(self.allowance(env));
+        let budget = env.cx.settings.limits.budget(self.throttle.allowance(env));
         let store = self.overlay.shortcut(part, store);
         let view = self.overlay.over(&store).for_part(located);
         let run = run_within(budget, part, window, Timestamp::default(), &view);
@@ -286,14 +290,13 @@ impl Scheduler {
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {
-        let Reads { evaluated, confirmed, answer_bytes, large_answer_bytes, .. } = &mut self.reads;
+        let Reads { evaluated, confirmed, answer_bytes, .. } = self.reads;
         let (read_round, commit) = (env.group.leader().read_index.confirmed, env.group.commit());
         while let Some((_, read)) = evaluated.pop_front_if(|(needed, _)| *needed <= read_round) {
             confirmed.push(read);
         }
         for Evaluated { id, verdict, bytes, .. } in confirmed.extract_if(.., |read| read.needs <= commit) {
             *answer_bytes -= bytes;
-            *large_answer_bytes -= if_large(bytes, env.cx);
             self.throttle.on_answered(bytes, env.cx);
             env.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), env.cx);
         }

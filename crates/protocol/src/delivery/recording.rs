@@ -16,12 +16,6 @@ use crate::{Stretch, Tick, TxnId};
 const MAX_TICK: u64 = 1 << 62;
 
 impl Scheduler {
-    pub(super) fn on_tick(&mut self, tick: Tick, env: &mut Env) {
-        if !env.group.is_log_full(env.cx) {
-            self.log_tick(tick, env);
-        }
-    }
-
     pub(super) fn log_tick(&mut self, Tick { at_least, keep_ms, nonce }: Tick, env: &mut Env) {
         let clock = self.leader.next_timestamp(env.cx.wall_us.max(at_least.min(MAX_TICK))).counter;
         let window = self.timekeeper.window(env.cx);

@@ -6,6 +6,7 @@
 //!
 //! A control's rows bypass the overlay, since nobody may read them yet. So a flip waits until the store has them all.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use skein_data::{
@@ -17,7 +18,7 @@ use super::certify::Run;
 use super::changes::Changes;
 use super::flow::Objection;
 use super::forgetting::{Forgetting, has_open_with};
-use super::{Entry, Env, Open, Scheduler};
+use super::{Conflicts, Entry, Env, Open, OpenTxns, Queues, Scheduler, queues};
 use crate::context::Context;
 use crate::{Decision, Index, Mark, Notice, PreparedPart, TxnId};
 
@@ -49,6 +50,16 @@ pub(crate) struct Slots {
     pub(super) is_quiet: bool,
     /// The state lacks a [required move](crate::Settings::required_moves). No vote depends on this, for leaders may differ in it.
     pub(super) lacks_moves: bool,
+}
+
+/// What a delivery has meant for the slots.
+#[derive(Default)]
+struct Changed {
+    /// The cost of a control's rows.
+    bytes: u64,
+    /// The slots that the shard has gained, and the time before which their tokens may have been forgotten.
+    arrived: Option<RangeInclusive<u16>>,
+    token_floor_ms: u64,
 }
 
 impl Slots {
@@ -139,6 +150,160 @@ impl Slots {
         let notice = moved(id, self.ownership.unserved(part, u64::MAX), cx);
         Err(Objection { mark: Mark::AbandonedMoved, notice: Some(notice) })
     }
+
+    /// The most shards that any node can know to be closed. A change that is still open here may have been applied elsewhere.
+    pub fn closed_shards(&self, queues: Queues) -> u16 {
+        let controls = queues.open.iter().filter_map(|(_, open)| open.part.control());
+        let proposed = controls.filter_map(|control| Some(control.action.next_roster()?.closed()));
+        proposed.fold(self.ownership.state().roster.closed(), u16::max)
+    }
+
+    /// The run of a part that no executor need look at: a control, or one whose keys have moved.
+    #[inline]
+    pub(super) fn run_by_slots(&self, id: TxnId, all: &OpenTxns, run: Run) -> Option<Applied> {
+        if self.is_quiet {
+            return None;
+        }
+        let open = &all[&id];
+        let (timestamp, voted) = match run {
+            Run::Vote(timestamp) | Run::VoteAt(timestamp, _) => (timestamp, None),
+            Run::Delivery(decision) => (decision.timestamp, Some(open.proposed.own_verdict(decision))),
+        };
+        let Some(control) = open.part.control() else {
+            return (voted.is_none() && self.has_lost(open)).then(|| Applied::of(Verdict::Moved));
+        };
+        let verdict = match voted {
+            Some(no @ Verdict::No(_)) => no.clone(),
+            _ => self.ownership.certify(control, open.proposed.window, timestamp),
+        };
+        Some(Applied::of(verdict))
+    }
+
+    /// Whether a control must first wait for the store. A flip must, and so does a load without rows, by which the mover finds out that
+    /// the target has caught up.
+    fn awaits_rows(&mut self, id: TxnId, part: &Part, cx: &Context) -> bool {
+        let Slots { bypassed, applied, awaiting_store, .. } = self;
+        let needs_rows = |control: &Control| match &control.action {
+            ControlOp::Load { rows, .. } => rows.is_empty(),
+            ControlOp::Restore { next, .. } => !next.is_closed(),
+            ControlOp::Flip { .. } | ControlOp::Adopt(_) => control.handover.to == cx.me.shard,
+            _ => false,
+        };
+        let waits = bypassed > applied && part.control().is_some_and(needs_rows);
+        awaiting_store.extend(waits.then_some(id));
+        waits
+    }
+
+    pub(super) fn wake_controls(&mut self, applied: Index, open: &OpenTxns, conflicts: &mut Conflicts) {
+        self.applied = applied;
+        if self.bypassed <= applied {
+            let woken = self.awaiting_store.drain(..).filter_map(|id| open.get(&id));
+            woken.for_each(|open| conflicts.wake(open.lock));
+        }
+    }
+
+    /// Changes the state by a delivery that is about to be logged, if that is a control, or a flush during a move. The new state goes into
+    /// the same block. `part` is missing if it was never open.
+    fn on_delivered(
+        &mut self,
+        part: Option<&Part>,
+        decision: &Decision,
+        writes: &[Write],
+        clock: u64,
+        env: &mut Env,
+    ) -> Changed {
+        let (index, mut changed) = (env.group.log().tail().index + 1, Changed::default());
+        let leftovers = self.ownership.state().leftovers.len();
+        let has_committed = || decision.verdicts.iter().all(|verdict| matches!(verdict, Verdict::Yes(_)));
+        let control = part.and_then(|part| part.control()).filter(|it| !it.is_mark() && has_committed());
+        if let Some(control) = control {
+            changed = self.deliver_control(control, decision.timestamp, index, env.cx);
+            // The mover's next step may wait for this block to commit.
+            env.group.hurry();
+        } else if self.ownership.is_move_flushed(Databases::flushed_by(writes)) {
+            self.ownership.end_move();
+        } else {
+            self.changes.iter_mut().for_each(|changes| changes.add(index, writes));
+            return changed;
+        }
+        let Slots { ownership, changes, left_index, .. } = self;
+        if ownership.state().leftovers.len() > leftovers {
+            *left_index = index;
+        }
+        changes.take_if(|_| ownership.state().moving.is_none());
+        env.cx.learn_map(&ownership.state().roster, &ownership.state().moved);
+        env.log_with_next(Entry::Slots(Arc::new(ownership.state().clone())));
+        self.lacks_moves = lacks_moves(&self.ownership, env.cx);
+        (self.index, self.changed_at) = (index, clock);
+        changed
+    }
+
+    fn deliver_control(
+        &mut self,
+        control: &Control,
+        timestamp: Timestamp,
+        index: Index,
+        cx: &mut Context,
+    ) -> Changed {
+        let is_target = control.handover.to == cx.me.shard;
+        let mut changed =
+            Changed { bytes: control.rows().map_or(0, |rows| rows.cost().bytes), ..Changed::default() };
+        self.ownership.apply(control, timestamp);
+        match control.action {
+            ControlOp::Begin if !is_target => {
+                cx.mark(Mark::MoveBegan);
+                self.last_begun = timestamp.counter;
+                self.changes = Some(Changes::new(control.handover.slots(), index));
+            }
+            ControlOp::LastFlush(..) => self.bypassed = index,
+            ControlOp::Seal(_) => cx.mark(Mark::SlotsSealed),
+            ControlOp::Cancel(..) => cx.mark(Mark::MoveCancelled),
+            ControlOp::Flip { token_floor_ms, .. } if is_target => {
+                cx.mark(Mark::SlotsArrived);
+                (changed.token_floor_ms, changed.arrived) = (token_floor_ms, Some(control.handover.slots()));
+            }
+            ControlOp::Adopt(_) if is_target => changed.arrived = Some(control.handover.slots()),
+            ControlOp::Restore { next: RestoreStage::Restored(_), token_floor_ms: floor_ms, .. } => {
+                (changed.token_floor_ms, changed.arrived) = (floor_ms, Some(0..=skein_data::SLOTS - 1));
+            }
+            _ if control.rows().is_some_and(|rows| !rows.is_empty()) => self.bypassed = index,
+            _ => {}
+        }
+        changed
+    }
+
+    /// Logs who owns slots that this shard neither gains nor loses, so that its nodes still know after a restart.
+    pub(crate) fn log_owners(&mut self, news: &[SlotRange], env: &mut Env) {
+        self.ownership.learn(news);
+        env.log(Entry::Slots(Arc::new(self.ownership.state().clone())));
+    }
+
+    /// The transactions that wait for a removed shard. Every active shard had ended those before the removal, so only one that
+    /// has lost commits has any.
+    fn stranded(&self, open: &OpenTxns, env: &mut Env) -> Vec<TxnId> {
+        let roster = &env.txn_table.shard_state.roster;
+        if self.is_quiet || roster.removed.is_empty() || roster.is_closed(env.cx.me.shard) {
+            return Vec::new();
+        }
+        env.cx.count_steps(open.len());
+        let stranded = open.iter().filter(|(_, open)| open.others().any(|it| roster.is_removed(it)));
+        stranded.map(|(&id, _)| id).collect()
+    }
+
+    /// Returns the controls that should be abandoned, since others wait behind them. Their senders try again.
+    fn sweep(&mut self, Queues { open, conflicts, .. }: Queues, cx: &Context) -> Vec<TxnId> {
+        self.controls.retain(|id| open.contains_key(id));
+        self.is_quiet = self.is_quiet
+            || (self.controls.is_empty()
+                && self.ownership.state().moving.is_none()
+                && open.values().all(|open| open.proposed.timestamp.counter > self.changed_at));
+        let is_in_the_way = |open: &Open| {
+            let is_slow = cx.now_us - open.timers.opened_us > cx.timing.failover_us()
+                && conflicts.waits_for(open.lock).is_some();
+            open.may_be_abandoned() && (is_slow || conflicts.waits_for_doubt(open.lock))
+        };
+        self.controls.iter().copied().filter(|id| is_in_the_way(&open[id])).collect()
+    }
 }
 
 /// Whether the shard has an earlier roster than is required, or still owns slots as it did before a required move of them.
@@ -172,27 +337,6 @@ pub(super) fn moved(id: TxnId, slots: impl Iterator<Item = u16>, cx: &Context) -
 }
 
 impl Scheduler {
-    /// The run of a part that no executor need look at: a control, or one whose keys have moved.
-    #[inline]
-    pub(super) fn run_by_slots(&self, id: TxnId, run: Run) -> Option<Applied> {
-        if self.slots.is_quiet {
-            return None;
-        }
-        let open = &self.open[&id];
-        let (timestamp, voted) = match run {
-            Run::Vote(timestamp) | Run::VoteAt(timestamp, _) => (timestamp, None),
-            Run::Delivery(decision) => (decision.timestamp, Some(open.proposed.own_verdict(decision))),
-        };
-        let Some(control) = open.part.control() else {
-            return (voted.is_none() && self.slots.has_lost(open)).then(|| Applied::of(Verdict::Moved));
-        };
-        let verdict = match voted {
-            Some(no @ Verdict::No(_)) => no.clone(),
-            _ => self.slots.ownership.certify(control, open.proposed.window, timestamp),
-        };
-        Some(Applied::of(verdict))
-    }
-
     /// Whether a transaction whose turn has come must not go on yet. It is woken when it may.
     pub(super) fn is_held_by_slots(&mut self, id: TxnId, cx: &Context) -> bool {
         let open = &self.open[&id];
@@ -201,34 +345,16 @@ impl Scheduler {
             self.leave_to_vote(id);
             return true;
         }
-        self.awaits_rows(id, cx)
+        self.slots.awaits_rows(id, &open.part, cx)
     }
 
-    /// Whether a control must first wait for the store. A flip must, and so does a load without rows, by which the mover finds out that
-    /// the target has caught up.
-    fn awaits_rows(&mut self, id: TxnId, cx: &Context) -> bool {
-        let Slots { bypassed, applied, awaiting_store, .. } = &mut self.slots;
-        let needs_rows = |control: &Control| match &control.action {
-            ControlOp::Load { rows, .. } => rows.is_empty(),
-            ControlOp::Restore { next, .. } => !next.is_closed(),
-            ControlOp::Flip { .. } | ControlOp::Adopt(_) => control.handover.to == cx.me.shard,
-            _ => false,
-        };
-        let waits = bypassed > applied && self.open[&id].part.control().is_some_and(needs_rows);
-        awaiting_store.extend(waits.then_some(id));
-        waits
+    /// The time of the shard, and the time before which it may have forgotten a token's `SENT`.
+    pub(crate) fn time_and_token_floor_ms(&mut self, cx: &Context) -> (u64, u64) {
+        let window = self.timekeeper.window(cx);
+        (window.now_ms, window.floor_ms.max(self.slots.ownership.state().token_floor_ms))
     }
 
-    pub(super) fn wake_controls(&mut self, applied: Index) {
-        self.slots.applied = applied;
-        if self.slots.bypassed <= applied {
-            let woken = self.slots.awaiting_store.drain(..).filter_map(|id| self.open.get(&id));
-            woken.for_each(|open| self.conflicts.wake(open.lock));
-        }
-    }
-
-    /// Changes the state by a delivery that is about to be logged, if that is a control, or a flush during a move. The new state goes into
-    /// the same block. Returns the cost of the control's rows.
+    /// Tells the slots of a delivery that is about to be logged, and drops what is known of the keys of those that arrive. Returns the cost.
     #[inline]
     pub(super) fn change_slots(
         &mut self,
@@ -240,110 +366,20 @@ impl Scheduler {
         if self.slots.is_quiet {
             return 0;
         }
-        let (index, part) =
-            (env.group.log().tail().index + 1, self.open.get(&id).map(|open| open.part.clone()));
-        let leftovers = self.slots.ownership.state().leftovers.len();
-        let has_committed = || decision.verdicts.iter().all(|verdict| matches!(verdict, Verdict::Yes(_)));
-        let control =
-            part.as_ref().and_then(|part| part.control()).filter(|it| !it.is_mark() && has_committed());
-        if let Some(control) = control {
-            self.deliver_control(control, decision.timestamp, index, env.cx);
-            // The mover's next step may wait for this block to commit.
-            env.group.hurry();
-        } else if self.slots.ownership.is_move_flushed(Databases::flushed_by(writes)) {
-            self.slots.ownership.end_move();
-        } else {
-            self.slots.changes.iter_mut().for_each(|changes| changes.add(index, writes));
-            return 0;
+        let part = self.open.get(&id).map(|open| &**open.part);
+        let changed = self.slots.on_delivered(part, decision, writes, self.leader.clock(), env);
+        self.timekeeper.raise_floor(changed.token_floor_ms);
+        if let Some(slots) = changed.arrived {
+            self.awaited.on_arrived(&slots, env.cx);
+            self.key_watches.clear();
+            self.overlay.reload(slots, self.slots.bypassed);
         }
-        let Slots { ownership, changes, left_index, .. } = &mut self.slots;
-        if ownership.state().leftovers.len() > leftovers {
-            *left_index = index;
-        }
-        changes.take_if(|_| ownership.state().moving.is_none());
-        env.cx.learn_map(&ownership.state().roster, &ownership.state().moved);
-        env.log_with_next(Entry::Slots(Arc::new(ownership.state().clone())));
-        self.slots.lacks_moves = lacks_moves(&self.slots.ownership, env.cx);
-        (self.slots.index, self.slots.changed_at) = (index, self.leader.clock());
-        control.and_then(Control::rows).map_or(0, |rows| rows.cost().bytes)
+        changed.bytes
     }
 
-    fn deliver_control(&mut self, control: &Control, timestamp: Timestamp, index: Index, cx: &mut Context) {
-        let (slots, is_target) = (&mut self.slots, control.handover.to == cx.me.shard);
-        slots.ownership.apply(control, timestamp);
-        match control.action {
-            ControlOp::Begin if !is_target => {
-                cx.mark(Mark::MoveBegan);
-                slots.last_begun = timestamp.counter;
-                slots.changes = Some(Changes::new(control.handover.slots(), index));
-            }
-            ControlOp::LastFlush(..) => slots.bypassed = index,
-            ControlOp::Seal(_) => cx.mark(Mark::SlotsSealed),
-            ControlOp::Cancel(..) => cx.mark(Mark::MoveCancelled),
-            ControlOp::Flip { token_floor_ms, .. } if is_target => {
-                cx.mark(Mark::SlotsArrived);
-                self.timekeeper.raise_floor(token_floor_ms);
-                self.take_over(control.handover.slots(), cx);
-            }
-            ControlOp::Adopt(_) if is_target => self.take_over(control.handover.slots(), cx),
-            ControlOp::Restore { next: RestoreStage::Restored(_), token_floor_ms: floor_ms, .. } => {
-                self.timekeeper.raise_floor(floor_ms);
-                self.take_over(0..=skein_data::SLOTS - 1, cx);
-            }
-            _ if control.rows().is_some_and(|rows| !rows.is_empty()) => slots.bypassed = index,
-            _ => {}
-        }
-    }
-
-    /// Drops what it has known of the keys of slots that have arrived.
-    fn take_over(&mut self, slots: std::ops::RangeInclusive<u16>, cx: &mut Context) {
-        self.awaited.on_arrived(&slots, cx);
-        self.key_watches.clear();
-        self.overlay.reload(slots, self.slots.bypassed);
-    }
-
-    /// Logs who owns slots that this shard neither gains nor loses, so that its nodes still know after a restart.
-    pub(crate) fn log_owners(&mut self, news: &[SlotRange], env: &mut Env) {
-        self.slots.ownership.learn(news);
-        env.log(Entry::Slots(Arc::new(self.slots.ownership.state().clone())));
-    }
-
-    /// The time of the shard, and the time before which it may have forgotten a token's `SENT`.
-    pub(crate) fn time_and_token_floor_ms(&mut self, cx: &Context) -> (u64, u64) {
-        let window = self.timekeeper.window(cx);
-        (window.now_ms, window.floor_ms.max(self.slots.ownership.state().token_floor_ms))
-    }
-
-    /// Ends the transactions that wait for a removed shard. Every active shard had ended those before the removal, so only one that
-    /// has lost commits has any.
-    fn abandon_with_removed(&mut self, env: &mut Env) {
-        let roster = &env.txn_table.shard_state.roster;
-        if self.slots.is_quiet || roster.removed.is_empty() || roster.is_closed(env.cx.me.shard) {
-            return;
-        }
-        env.cx.count_steps(self.open.len());
-        let stranded = self.open.iter().filter(|(_, open)| open.others().any(|it| roster.is_removed(it)));
-        for id in Vec::from_iter(stranded.map(|(&id, _)| id)) {
-            self.on_too_old(id, env);
-        }
-    }
-
-    /// Abandons the controls that wait for long, since others wait behind them. Their senders try again.
     pub(super) fn sweep_controls(&mut self, env: &mut Env) {
-        self.abandon_with_removed(env);
-        self.slots.controls.retain(|id| self.open.contains_key(id));
-        let Slots { controls, ownership, changed_at, is_quiet, .. } = &mut self.slots;
-        *is_quiet = *is_quiet
-            || (controls.is_empty()
-                && ownership.state().moving.is_none()
-                && self.open.values().all(|open| open.proposed.timestamp.counter > *changed_at));
-        for id in self.slots.controls.clone() {
-            let open = &self.open[&id];
-            let is_slow = env.cx.now_us - open.timers.opened_us > env.cx.timing.failover_us()
-                && self.conflicts.waits_for(open.lock).is_some();
-            if open.may_be_abandoned() && (is_slow || self.conflicts.waits_for_doubt(open.lock)) {
-                self.abandon(id, Mark::AbandonedControl, env);
-            }
-        }
+        self.slots.stranded(&self.open, env).into_iter().for_each(|id| self.on_too_old(id, env));
+        let in_the_way = self.slots.sweep(queues!(self), env.cx);
+        self.abandon_all(in_the_way, Mark::AbandonedControl, env);
     }
 }

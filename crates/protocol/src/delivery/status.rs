@@ -4,7 +4,7 @@
 //! for the same. A leader that is asked about a part that it never received [abandons](super::abandoning) it, unless
 //! the part may still be [arriving](crate::arrivals).
 
-use super::{Ending, Env, Open, Scheduler};
+use super::{Ending, Env, Open, OpenTxns, Reporter, Scheduler};
 use crate::context::Context;
 use crate::time::{Backoff, most_urgent};
 use crate::{Destinations, Evidence, Mark, NodeId, Notice, Request, TxnId};
@@ -18,30 +18,9 @@ const OVERDUE_PER_SWEEP: usize = 512;
 const QUERIES_PER_SWEEP: usize = 8;
 
 impl Scheduler {
-    /// Sends the other destinations this shard's status of a transaction, and asks for theirs.
-    pub(super) fn query_status(&mut self, id: TxnId, env: &mut Env) {
-        // The learner drops old evidence, including this node's own.
-        self.send_status(id, env.cx.me, env);
-        for shard in self.open[&id].others().collect::<Destinations>() {
-            if env.directory.suspected_us(shard, env.cx).is_none() {
-                self.send_status(id, env.directory.leader(shard), env);
-                env.directory.ask(shard, Request::QueryStatus(id), env.cx);
-                env.cx.mark(Mark::StatusQueried);
-            }
-        }
-    }
-
-    /// Queries the status of every transaction that involves `shard`, whose leader has just been found.
-    pub fn on_leader_found(&mut self, shard: ShardId, env: &mut Env) {
-        env.cx.count_steps(self.open.len());
-        let waits = |open: &Open| open.outcome().is_none() && open.others().any(|other| other == shard);
-        let ids: Vec<_> = self.open.iter().filter(|(_, open)| waits(open)).map(|(&id, _)| id).collect();
-        ids.into_iter().for_each(|id| self.query_status(id, env));
-    }
-
     pub(super) fn on_status_query(&mut self, from: NodeId, id: TxnId, env: &mut Env) {
-        if self.has_record(id, env) {
-            self.send_status(id, from, env);
+        if self.reporter().has_record(id, env) {
+            self.reporter().send_status(id, from, env);
         } else if env.txn_table.is_released(id) {
             env.cx.send(from, Request::TooOld(id));
         } else if self.throttle.holds(id) {
@@ -56,16 +35,8 @@ impl Scheduler {
             // The delegate may have died before it sent this shard's part, and nothing must depend on it.
             self.reject(id, from, &[], Mark::AbandonedUnknown.into(), env);
         }
-        if matches!(self.ending.get(&id), Some(Ending::OnCommit(_))) && !self.open.contains_key(&id) {
-            self.queriers.entry(id).or_default().insert(from);
-        }
-    }
-
-    /// Another destination may be receiving its part. That is no reason to give the transaction up, unless it is in the way.
-    pub(super) fn on_part_arriving(&mut self, id: TxnId, env: &Env) {
-        if let Some(open) = self.open.get_mut(&id) {
-            (open.timers.counted_us, open.timers.next_query) =
-                (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
+        if matches!(self.ends.get(&id), Some(Ending::OnCommit(_))) && !self.open.contains_key(&id) {
+            self.ends.queriers.entry(id).or_default().insert(from);
         }
     }
 
@@ -133,22 +104,47 @@ impl Scheduler {
         }
         for id in most_urgent(due, QUERIES_PER_SWEEP) {
             self.open.get_mut(&id).expect("it was just seen").timers.next_query.fire(now_us);
-            self.query_status(id, env);
+            self.reporter().query_status(id, env);
         }
-        to_abandon.into_iter().for_each(|id| self.abandon(id, Mark::AbandonedOverdue, env));
-        to_withdraw.into_iter().for_each(|id| self.withdraw(id, None, env));
+        self.abandon_all(to_abandon, Mark::AbandonedOverdue, env);
+        for id in to_withdraw {
+            self.withdrawals.withdraw(id, &mut self.open[&id], None, &mut self.alarms, env);
+        }
         self.query_fates(env);
+    }
+}
+
+impl Reporter<'_> {
+    /// Sends the other destinations this shard's status of a transaction, and asks for theirs.
+    pub(super) fn query_status(&mut self, id: TxnId, env: &mut Env) {
+        // The learner drops old evidence, including this node's own.
+        self.send_status(id, env.cx.me, env);
+        for shard in self.open[&id].others().collect::<Destinations>() {
+            if env.directory.suspected_us(shard, env.cx).is_none() {
+                self.send_status(id, env.directory.leader(shard), env);
+                env.directory.ask(shard, Request::QueryStatus(id), env.cx);
+                env.cx.mark(Mark::StatusQueried);
+            }
+        }
+    }
+
+    /// Queries the status of every transaction that involves `shard`, whose leader has just been found.
+    pub fn on_leader_found(&mut self, shard: ShardId, env: &mut Env) {
+        env.cx.count_steps(self.open.len());
+        let waits = |open: &Open| open.outcome().is_none() && open.others().any(|other| other == shard);
+        let ids: Vec<_> = self.open.iter().filter(|(_, open)| waits(open)).map(|(&id, _)| id).collect();
+        ids.into_iter().for_each(|id| self.query_status(id, env));
     }
 
     pub(super) fn has_record(&self, id: TxnId, env: &Env) -> bool {
-        self.open.contains_key(&id) || self.ending.contains_key(&id) || env.txn_table.ended.get(id).is_some()
+        self.open.contains_key(&id) || self.ends.contains_key(&id) || env.txn_table.ended.get(id).is_some()
     }
 
     /// Sends `to` a transaction's outcome, or else this shard's proposal, acks and vote.
     pub(super) fn send_status(&mut self, id: TxnId, to: NodeId, env: &mut Env) {
         let open = self.open.get(&id);
         let mut may_send = |bytes, cx: &Context| to == cx.me || self.throttle.may_resend(bytes, cx);
-        let (outcome, ended) = match self.ending.get(&id) {
+        let (outcome, ended) = match self.ends.get(&id) {
             Some(Ending::Proven(outcome)) => (Some(outcome.clone()), None),
             Some(Ending::OnCommit(_)) => (None, None),
             None => (open.and_then(Open::outcome), env.txn_table.ended.get(id)),
@@ -164,7 +160,7 @@ impl Scheduler {
         } else if let Some(open) = open {
             env.group.send_as_leader(to, env.proposal(id, open), env.cx);
             env.group.send_as_leader(to, Evidence::QuorumAck(env.learner.held(env.cx.me.shard)), env.cx);
-            if let Some(grant) = open.word_of_lock(id, self.leader.ballot()) {
+            if let Some(grant) = open.word_of_lock(id, self.ballot) {
                 env.group.send_as_leader(to, grant, env.cx);
             }
             if let Some(vote) =
@@ -181,6 +177,16 @@ impl Scheduler {
                     env.group.leader().owe_summary(needed, &[to]);
                 }
             }
+        }
+    }
+}
+
+impl OpenTxns {
+    /// Another destination may be receiving its part. That is no reason to give the transaction up, unless it is in the way.
+    pub(super) fn on_part_arriving(&mut self, id: TxnId, env: &Env) {
+        if let Some(open) = self.get_mut(&id) {
+            (open.timers.counted_us, open.timers.next_query) =
+                (env.cx.now_us, Backoff::new(env.cx.now_us, env.cx.timing.retry_us));
         }
     }
 }

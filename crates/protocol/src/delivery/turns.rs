@@ -97,18 +97,10 @@ impl Turns {
         self.lines.entry(key).or_default().writers.push((from, request));
         None
     }
-}
 
-impl Scheduler {
-    pub(super) fn on_turn_step(
-        &mut self,
-        key: Key,
-        who: Who,
-        step: TurnStep,
-        store: &impl View,
-        env: &mut Env,
-    ) {
-        let (Turns { lines, waiting }, now_us) = (&mut self.turns, env.cx.now_us);
+    /// The caller must then advance that line.
+    pub(super) fn on_turn_step(&mut self, key: &Key, who: Who, step: TurnStep, env: &mut Env) {
+        let (Turns { lines, waiting }, now_us) = (self, env.cx.now_us);
         let line = lines.entry(key.clone()).or_default();
         match (step, line.holder.as_mut().filter(|holder| holder.who == who)) {
             (TurnStep::Ask { .. }, Some(holder)) => {
@@ -127,22 +119,24 @@ impl Scheduler {
             (TurnStep::End, None) => *waiting -= usize::from(line.waiters.remove(&who).is_some()),
             (TurnStep::Ask { .. } | TurnStep::Keep, None) => {}
         }
-        self.advance_line(key, store, env);
     }
 
-    pub(super) fn sweep_turns(&mut self, store: &impl View, env: &mut Env) {
-        env.cx.count_steps(self.turns.lines.len());
+    /// The keys whose lines should be advanced.
+    pub(super) fn due(&self, env: &mut Env) -> Vec<Key> {
+        env.cx.count_steps(self.lines.len());
         let is_due = |line: &Line| {
             line.holder.is_none_or(|it| {
                 it.has_lapsed(env.cx) || !(it.delays_writers(env.cx) || line.writers.is_empty())
             })
         };
-        let due = self.turns.lines.iter().filter(|(_, line)| is_due(line)).map(|(key, _)| key.clone());
-        due.collect::<Vec<_>>().into_iter().for_each(|key| self.advance_line(key, store, env));
+        let due = self.lines.iter().filter(|(_, line)| is_due(line)).map(|(key, _)| key.clone());
+        due.collect()
     }
+}
 
+impl Scheduler {
     /// Lets the writers go that have waited long enough, and grants the next turn if the last is over.
-    fn advance_line(&mut self, key: Key, store: &impl View, env: &mut Env) {
+    pub(super) fn advance_line(&mut self, key: Key, store: &impl View, env: &mut Env) {
         let Some(mut line) = self.turns.lines.remove(&key) else { return };
         line.holder.take_if(|holder| holder.has_lapsed(env.cx));
         if !line.holder.is_some_and(|holder| holder.delays_writers(env.cx)) {

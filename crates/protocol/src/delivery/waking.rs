@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 
 use skein_data::{Blob, InSlot, Key, Map, Offer, Space, StreamId, Value, View, WaiterId, Want, Write};
 
-use super::Scheduler;
+use super::Queues;
 use super::probing::Probes;
 use crate::context::Context;
 use crate::waiters::RENEWAL_US;
@@ -403,23 +403,21 @@ impl AwaitedKeys {
         notices.keys().for_each(|&node| self.probes.ping_around(node, cx));
         notices.into_iter().for_each(|(node, woken)| cx.send(node, Notice::Ready(woken)));
     }
-}
 
-impl Scheduler {
     /// Whether a reader of this stream has been woken, or may be about to be, and has not said what came of that.
-    pub(super) fn owes_entries(&self, stream: &Key) -> bool {
-        self.awaited.lines.get(stream).is_some_and(|line| {
+    pub(super) fn owes_entries(&self, stream: &Key, queues: Queues) -> bool {
+        self.lines.get(stream).is_some_and(|line| {
             let [asleep, awake] = line.has_readers();
-            let has_writer = || self.conflicts.delays_reads(self.overlay.find(stream));
+            let has_writer = || queues.conflicts.delays_reads(queues.overlay.find(stream));
             awake || (asleep && (line.is_written || has_writer()))
         })
     }
 
     /// A delivery counts before it has committed. The attempts that it causes are ordered after it.
     #[inline]
-    pub fn wake_waiters(&mut self, store: &impl View, cx: &mut Context) {
-        if !self.awaited.lines.is_empty() {
-            self.awaited.wake(&self.overlay.over(store), cx);
+    pub fn wake_waiters(&mut self, queues: Queues, store: &impl View, cx: &mut Context) {
+        if !self.lines.is_empty() {
+            self.wake(&queues.overlay.over(store), cx);
         }
     }
 }

@@ -8,15 +8,20 @@ use skein_data::{KeySource, Rejection, SlotRange, Verdict, Walk, cursor_at};
 
 use super::key_snapshots::Taken;
 use super::slots::moved;
-use super::{Env, Scheduler};
+use super::{Env, KeySnapshots, Queues, Slots, Timekeeper};
 use crate::{Effect, Index, Message, ScanChunk, TxnId};
 
 /// Beyond this many waiting chunks, the delegate asks again or refuses.
 const MAX_CHUNKS: usize = 64;
 
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Walks {
+    chunks: Vec<WaitingChunk>,
+}
+
 #[derive(Clone, Debug)]
-pub(super) struct WaitingChunk {
-    pub id: TxnId,
+struct WaitingChunk {
+    id: TxnId,
     walk: Walk,
     arrived_us: u64,
     awaits: Awaited,
@@ -33,28 +38,25 @@ enum Awaited {
     Snapshot(TxnId),
 }
 
-impl Scheduler {
+impl Walks {
     pub fn has_waiting_chunks(&self) -> bool {
         !self.chunks.is_empty()
     }
 
-    /// The most shards that any node can know to be closed. A change that is still open here may have been applied elsewhere.
-    pub fn closed_shards(&self) -> u16 {
-        let controls = self.open.iter().filter_map(|(_, open)| open.part.control());
-        let proposed = controls.filter_map(|control| Some(control.action.next_roster()?.closed()));
-        proposed.fold(self.slots.ownership.state().roster.closed(), u16::max)
+    pub(super) fn ids(&self) -> impl Iterator<Item = TxnId> {
+        self.chunks.iter().map(|chunk| chunk.id)
     }
 
-    pub(super) fn on_walk(&mut self, id: TxnId, walk: Walk, env: &mut Env) {
+    pub(super) fn on_walk(&mut self, id: TxnId, walk: Walk, queues: Queues, env: &mut Env) {
         if self.chunks.len() >= MAX_CHUNKS || self.chunks.iter().any(|chunk| chunk.id == id) {
             return;
         }
         let awaits = if let KeySource::Snapshot(sequence) = walk.source {
             Awaited::Snapshot(TxnId { sequence, ..id })
         } else {
-            let (conflicts, slots) = (&self.conflicts, walk.slots());
-            let voted = self.open.iter().filter(|(_, open)| {
-                conflicts.has_voted(open.lock) && conflicts.writes_in(open.lock, &slots, &self.overlay)
+            let (conflicts, slots) = (queues.conflicts, walk.slots());
+            let voted = queues.open.iter().filter(|(_, open)| {
+                conflicts.has_voted(open.lock) && conflicts.writes_in(open.lock, &slots, queues.overlay)
             });
             let undelivered = voted.map(|(id, _)| *id).collect();
             Awaited::Store { read_round: env.group.leader().read_index.request(), undelivered, index: None }
@@ -62,7 +64,14 @@ impl Scheduler {
         self.chunks.push(WaitingChunk { id, walk, arrived_us: env.cx.now_us, awaits });
     }
 
-    pub(super) fn start_chunks(&mut self, applied: Index, env: &mut Env) {
+    pub(super) fn start_chunks(
+        &mut self,
+        applied: Index,
+        queues: Queues,
+        (snapshots, slots): (&KeySnapshots, &Slots),
+        timekeeper: &mut Timekeeper,
+        env: &mut Env,
+    ) {
         if self.chunks.is_empty() {
             return;
         }
@@ -70,14 +79,14 @@ impl Scheduler {
         self.chunks.retain_mut(|WaitingChunk { id, walk, arrived_us, awaits }| {
             let ready = match awaits {
                 Awaited::Store { read_round, undelivered, index } => {
-                    undelivered.retain(|id| self.open.contains_key(id));
+                    undelivered.retain(|id| queues.open.contains_key(id));
                     let is_applied = undelivered.is_empty()
-                        && *index.get_or_insert_with(|| self.overlay.last_written()) <= applied;
+                        && *index.get_or_insert_with(|| queues.overlay.last_written()) <= applied;
                     (is_applied && *read_round <= confirmed)
-                        .then(|| (self.timekeeper.window(cx).now_ms, None, &self.slots.ownership))
+                        .then(|| (timekeeper.window(cx).now_ms, None, &slots.ownership))
                 }
                 Awaited::Snapshot(taker) => {
-                    let Some(snapshot) = self.key_snapshots.get(*taker) else {
+                    let Some(snapshot) = snapshots.get(*taker) else {
                         env.group.send_as_leader(
                             id.delegate,
                             Message::ReadReply(*id, Verdict::No(Rejection::Conflict)),
@@ -92,7 +101,7 @@ impl Scheduler {
                 }
             };
             if let Some((now_ms, snapshot, ownership)) = ready {
-                let served = ownership.served_from(walk.slot()).filter(|_| !self.slots.lacks_moves);
+                let served = ownership.served_from(walk.slot()).filter(|_| !slots.lacks_moves);
                 let Some(SlotRange { last, epoch, .. }) = served else {
                     cx.send(id.delegate, moved(*id, [walk.slot()].into_iter(), cx));
                     env.group.send_as_leader(id.delegate, Message::ReadReply(*id, Verdict::Moved), cx);

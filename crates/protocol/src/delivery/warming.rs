@@ -3,12 +3,12 @@
 use skein_data::{Part, Warm};
 use smallvec::SmallVec;
 
-use super::{Open, Scheduler};
+use super::{Open, Queues};
 use crate::TxnId;
 use crate::learner::Learned;
 use crate::warming::{BATCH, MAX_STEPS, warm_shared, warm_values};
 
-impl Scheduler {
+impl Queues<'_> {
     /// For a part that is about to arrive, and whose steps are warm.
     pub fn warm_arrival(&self, part: &Part) {
         warm_values(part);

@@ -208,7 +208,7 @@ impl Janitor {
         if others.is_empty() {
             self.known = own.is_empty().then_some(hints);
         } else if !tools.env.group.is_log_full(tools.env.cx) {
-            tools.scheduler.log_owners(&others, tools.env);
+            tools.scheduler.slots.log_owners(&others, tools.env);
         }
     }
 }

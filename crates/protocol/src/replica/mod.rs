@@ -156,7 +156,7 @@ impl Replica {
         self.active_expiry.on_found(due, has_deadlines, |due| {
             if let Some(scheduler) = scheduler {
                 mover.keep_unserved(due, scheduler);
-                scheduler.leave_obstructed(due);
+                scheduler.queues().leave_obstructed(due);
             }
         });
     }
@@ -164,7 +164,7 @@ impl Replica {
     /// An [`Effect::Fetch`] has found this.
     pub fn handle_fetched(&mut self, fetched: crate::Fetched) {
         if let Some(scheduler) = &mut self.scheduler {
-            scheduler.on_fetched(fetched, &mut self.cx);
+            scheduler.fetcher().on_fetched(fetched, &mut self.cx);
         }
     }
 
@@ -177,7 +177,7 @@ impl Replica {
         self.scheduler
             .iter_mut()
             .for_each(|it| it.watch_deadlines(chunk.walk.database, &walked, &deadlines_ms, &mut self.cx));
-        let closing = self.scheduler.as_ref().map_or(u16::MAX, Scheduler::closed_shards);
+        let closing = self.scheduler.as_ref().map_or(u16::MAX, |it| it.slots.closed_shards(it.queues()));
         let walked = WalkResult { closed_shards: closing.max(self.slot_map().roster().closed()), ..walked };
         let id = chunk.id;
         let verdict = Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]);
@@ -283,7 +283,7 @@ impl Replica {
         self.cx.monotonic_us = self.cx.monotonic_us.max(now.monotonic_us);
         self.cx.stalls = self.stopwatch.stalls();
         let tail = self.group.log().tail().index;
-        self.scheduler.iter_mut().for_each(|scheduler| scheduler.begin_turn(tail, &self.cx));
+        self.scheduler.iter_mut().for_each(|scheduler| scheduler.throttle.begin_turn(tail, &self.cx));
         self.counter.begin_turn();
         self.apply_queue.report_progress(&mut self.group, &self.cx);
         while !self.inbox.is_empty() {
@@ -317,7 +317,7 @@ impl Replica {
         let scheduler_us = self
             .scheduler
             .as_ref()
-            .map_or(u64::MAX, |leader| leader.wake_us(&self.cx).min(leader.awaited.wake_us()));
+            .map_or(u64::MAX, |leader| leader.throttle.wake_us(&self.cx).min(leader.awaited.wake_us()));
         let wake_us = self.group.wake_us(&self.cx).min(sweep_us).min(scheduler_us).min(gossip_us);
         self.stopwatch.set_alarm(wake_us.min(self.waiters.wake_us()).min(self.channels_wake_us()))
     }
@@ -341,7 +341,7 @@ impl Replica {
             || self
                 .scheduler
                 .as_ref()
-                .is_some_and(|leader| leader.has_waiting_chunks() || leader.slots.awaits_store())
+                .is_some_and(|leader| leader.walks.has_waiting_chunks() || leader.slots.awaits_store())
             || (self.apply_queue.txn_table().position.index < self.group.commit()
                 && !self.group.awaits_snapshot())
     }
@@ -452,7 +452,7 @@ impl Replica {
         let Self { cx, group, directory, .. } = self;
         let before_us = cx.now_us.saturating_sub(patience_us);
         let mut pending: Vec<_> =
-            self.scheduler.iter().flat_map(|scheduler| scheduler.pending(before_us)).collect();
+            self.scheduler.iter().flat_map(|scheduler| scheduler.queues().pending(before_us)).collect();
         let led: BTreeSet<_> = pending.iter().map(|pending| pending.id).collect();
         pending.extend(self.delegate.pending(before_us, cx).filter(|pending| !led.contains(&pending.id)));
         pending.sort_unstable_by_key(|pending| pending.since_us);

@@ -34,7 +34,7 @@ impl Replica {
         parts().for_each(|(_, part)| part.warm_contents(Warm::ToRead));
         if let Some(scheduler) = &self.scheduler {
             let own = parts().filter(|(shard, _)| *shard == self.cx.me.shard);
-            own.for_each(|(_, part)| scheduler.warm_arrival(part));
+            own.for_each(|(_, part)| scheduler.queues().warm_arrival(part));
         }
         inputs().len()
     }
@@ -70,7 +70,7 @@ pub(super) fn warm_backlog(queue: &Lanes<(NodeId, Request)>, scheduler: &Schedul
             match depth {
                 0 => warm_shared(part),
                 1 => part.warm_contents(Warm::ToRead),
-                2 => scheduler.warm_arrival(part),
+                2 => scheduler.queues().warm_arrival(part),
                 _ => {}
             }
             if let Some(depth) = depth.checked_sub(1)
@@ -91,6 +91,6 @@ pub(super) fn warm_learned(
     let learned = || learner.unpolled().take(BATCH);
     let ended = learned().filter(|(id, it)| id.delegate == me && matches!(it, Learned::Outcome(_)));
     delegate.warm(ended.map(|(id, _)| *id));
-    scheduler.into_iter().for_each(|scheduler| scheduler.warm_open(learned()));
+    scheduler.into_iter().for_each(|scheduler| scheduler.queues().warm_open(learned()));
     learned().len()
 }

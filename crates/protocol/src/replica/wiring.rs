@@ -30,7 +30,7 @@ impl Replica {
         match input {
             Input::Submit(ticket, mut transaction) => {
                 if let Some(scheduler) = &mut self.scheduler {
-                    scheduler.refresh_request(&mut transaction, store, &mut env_of!(self));
+                    scheduler.runner().refresh_request(&mut transaction, store, &mut env_of!(self));
                 }
                 transaction.name_decider();
                 self.delegate.submit(ticket, transaction, &mut self.directory, &mut self.cx)
@@ -321,7 +321,9 @@ impl Replica {
             while let Some(shard) = env.directory.poll_found() {
                 // Parts first: a status query that overtook its part would get the transaction refused.
                 delegate.on_leader_found(shard, env.directory, env.cx);
-                scheduler.iter_mut().for_each(|scheduler| scheduler.on_leader_found(shard, &mut env));
+                scheduler
+                    .iter_mut()
+                    .for_each(|scheduler| scheduler.reporter().on_leader_found(shard, &mut env));
                 self.waiters.on_leader_found(shard, env.cx);
                 self.listener.on_leader_found(shard);
                 self.reporter.remind(shard);
@@ -407,7 +409,7 @@ impl Replica {
             && group.leader().must_report_no_majority(cx)
         {
             let mut waiting = scheduler.readers(cx);
-            waiting.extend(scheduler.leaders_awaiting_votes(directory, cx));
+            waiting.extend(scheduler.queues().leaders_awaiting_votes(directory, cx));
             for delegate in waiting {
                 cx.send(delegate, Notice::NoMajority);
             }
@@ -458,7 +460,7 @@ fn serve_requests(
     store: &impl View,
     env: &mut Env,
 ) {
-    while scheduler.takes_requests(env.cx)
+    while scheduler.throttle.takes_requests(env.cx)
         && let Some((from, request)) = leader_queue.pop()
     {
         warm_backlog(leader_queue, scheduler);
@@ -466,12 +468,12 @@ fn serve_requests(
             scheduler.receive(from, request, store, env);
         }
     }
-    while scheduler.takes_requests(env.cx)
+    while scheduler.throttle.takes_requests(env.cx)
         && let Some((from, request)) = counter.poll(env.cx)
     {
         scheduler.receive(from, request, store, env);
     }
-    while scheduler.takes_requests(env.cx)
+    while scheduler.throttle.takes_requests(env.cx)
         && let Some((request, is_witnessed)) = delegate.next_unserved(env.directory, env.cx)
     {
         let counted = counter.admit(env.cx.me, request, env.cx);

@@ -17,9 +17,9 @@ use skein_data::{Control, ShardId, View};
 pub(super) use self::costs::{LOGGING_FACTOR, PartCosts};
 use self::lifetimes::ExpiryDebt;
 pub(super) use self::shedding::{Backpressure, StallTimeout};
-pub(super) use self::small_disks::Room;
-pub(super) use self::throttle::Throttle;
-use super::{Env, Scheduler};
+use self::small_disks::Room;
+pub(crate) use self::throttle::Throttle;
+use super::{Env, Intake, queues};
 use crate::{Mark, Notice, PreparedPart, TxnId};
 
 /// When a new part should be proposed.
@@ -48,7 +48,7 @@ impl Objection {
     }
 }
 
-impl Scheduler {
+impl Intake<'_> {
     /// Objects to a new part because of a full disk, overload or a congested key, or else says when to propose it.
     pub(super) fn admission(
         &mut self,
@@ -75,7 +75,7 @@ impl Scheduler {
         if part.takes_snapshot().is_some() && self.key_snapshots.is_full() {
             return Err(Mark::AbandonedKeySnapshot.into());
         }
-        let (allowance, handling_bytes) = (self.allowance(env), part.handling_bytes());
+        let (allowance, handling_bytes) = (self.throttle.allowance(env), part.handling_bytes());
         if handling_bytes > allowance || env.group.must_pause_log(env.cx) {
             return Ok(Admission::Later);
         }
@@ -84,7 +84,8 @@ impl Scheduler {
         }
         self.throttle.charge(handling_bytes, env.cx);
         let backpressure = self.backpressure(part, store, env.cx);
-        let notice = backpressure.map(|backpressure| self.contention(id, part, backpressure, env.cx));
+        let notice =
+            backpressure.map(|backpressure| queues!(self).contention(id, part, backpressure, env.cx));
         match backpressure {
             Some(backpressure) if backpressure.refuses => {
                 Err(Objection { mark: backpressure.mark(), notice })
@@ -94,10 +95,6 @@ impl Scheduler {
                 Ok(Admission::Now { allowance, warning: notice })
             }
         }
-    }
-
-    pub fn expiry_debt(&mut self) -> &mut ExpiryDebt {
-        &mut self.throttle.expiry_debt
     }
 
     fn is_overloaded(&self, env: &Env) -> bool {

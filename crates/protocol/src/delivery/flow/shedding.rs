@@ -12,7 +12,7 @@
 //!    Queued ones stay, because the first of them hold votes on other shards. Urgent requests get no warning and have
 //!    higher limits, so the delegates whose clients have waited least slow down.
 //!
-//! During a rolling restart, the first two [spare](Scheduler::outwaits_handover) a short queue whose members all need the same shards.
+//! During a rolling restart, the first two [spare](Queues::outwaits_handover) a short queue whose members all need the same shards.
 //!
 //! Each warning or refusal names the key, and the [delegate](crate::delegate) then limits what it sends for that key.
 
@@ -22,7 +22,7 @@ use skein_multicast::Phase;
 use super::Objection;
 use crate::context::Context;
 use crate::delivery::overlay::RowId;
-use crate::delivery::{Env, LockId, Open, Owner, Scheduler};
+use crate::delivery::{Conflicts, Env, Intake, LockId, Open, OpenTxns, Overlay, Owner, Queues, queues};
 use crate::{Contention, Mark, Notice, Order, PreparedPart, TxnId};
 
 /// The wait at which a key is congested, in multiples of the [`StallTimeout`].
@@ -72,6 +72,45 @@ impl StallTimeout {
         self.mean_us += Self::GAIN * error_us;
         self.deviation_us += Self::GAIN * (error_us.abs() - self.deviation_us);
     }
+
+    /// Marks the locks that are in doubt and the keys that are congested. Returns the stalled transactions that should be abandoned.
+    pub fn find_stalls(
+        &mut self,
+        (all, conflicts, overlay): (&OpenTxns, &mut Conflicts, &Overlay),
+        env: &mut Env,
+    ) -> Vec<TxnId> {
+        let patience_us = self.us(env.cx);
+        let (mut in_the_way, mut slow) = (Vec::new(), Vec::new());
+        env.cx.count_steps(all.len());
+        // While all shards answer, a younger one is neither stalled nor slow.
+        let is_calm = env.directory.is_calm(patience_us, env.cx);
+        let young_us = if is_calm { patience_us.min(env.cx.timing.failover_us()) } else { 0 };
+        let old = all.opened_before((env.cx.now_us + 1).saturating_sub(young_us));
+        for (&id, open) in old.filter(|(_, open)| !open.progress.is_ending()) {
+            let (is_stalled, waited_us) =
+                (open.is_stalled(patience_us, env), env.cx.now_us - open.timers.opened_us);
+            let queues = Queues { open: all, conflicts, overlay };
+            if is_stalled && !open.may_be_abandoned() {
+                conflicts.doubt(open.lock, open.timers.progress_us);
+            } else if is_stalled
+                && conflicts.is_in_the_way(open.lock)
+                && !queues.is_only_slow(open, patience_us, env)
+                && !queues.outwaits_handover(open, env)
+            {
+                in_the_way.push(id);
+                // If the other shards answer, it is only slow. Omitting its sample would bias the timeout downwards.
+                if !open.misses_a_shard(patience_us, env) {
+                    self.add_sample(2 * patience_us, env.cx);
+                }
+                continue;
+            }
+            if waited_us > LONGEST_WAIT * patience_us {
+                slow.extend(conflicts.queued_at(open.lock).map(|row| (row, waited_us)));
+            }
+        }
+        conflicts.set_slow(slow);
+        in_the_way
+    }
 }
 
 /// Why a request should not wait at a key.
@@ -100,7 +139,13 @@ impl Open {
     }
 }
 
-impl Scheduler {
+impl Backpressure {
+    pub fn mark(self) -> Mark {
+        if self.stalled_since_us.is_some() { Mark::AbandonedBehindDoubt } else { Mark::AbandonedCongested }
+    }
+}
+
+impl Intake<'_> {
     /// Under total order, each transaction of several shards takes a message delay. Only its first shard limits that queue: if
     /// each chose for itself, few would be admitted by all.
     pub(in crate::delivery) fn screen_total_order(
@@ -124,74 +169,49 @@ impl Scheduler {
         let congestion = |&(row, _): &(RowId, Claim)| {
             let slow_us = self.conflicts.slow_us(row);
             let times = if part.is_urgent { URGENT_FACTOR } else { 1 };
-            let refuses = self.conflicts.is_full(row, times, &self.overlay, store, cx)
+            let refuses = self.conflicts.is_full(row, times, self.overlay, store, cx)
                 || slow_us > Some(u64::from(times) * CLOSING_WAIT * self.stall_timeout.us(cx));
             let warns = slow_us.is_some() && !part.is_urgent;
             (warns || refuses).then_some(Backpressure { row, stalled_since_us: None, refuses })
         };
         let worst = || claims.iter().filter_map(congestion).max_by_key(|backpressure| backpressure.refuses);
-        self.doubt_in_the_way(&claims, store).or_else(worst)
+        queues!(self).doubt_in_the_way(&claims, store).or_else(worst)
     }
+}
 
+impl Queues<'_> {
     fn doubt_in_the_way(&self, claims: &[(RowId, Claim)], store: &impl View) -> Option<Backpressure> {
         claims.iter().find_map(|&(row, ref claim)| {
-            let since_us = self.conflicts.in_doubt_since_us(row, claim, &self.overlay, store)?;
+            let since_us = self.conflicts.in_doubt_since_us(row, claim, self.overlay, store)?;
             Some(Backpressure { row, stalled_since_us: Some(since_us), refuses: true })
         })
     }
 
     /// Like `doubt_in_the_way`, for reads of one shard, which may wait longer. They hold nothing elsewhere, and a read
     /// of a hot counter waits for hundreds of adds, of which one is nearly always late.
-    pub fn doubt_before_reads(
+    pub(in crate::delivery) fn doubt_before_reads(
         &self,
         claims: &[(RowId, Claim)],
+        stall_timeout: &StallTimeout,
         store: &impl View,
         cx: &Context,
     ) -> Option<Backpressure> {
-        let is_old = |since_us| cx.now_us - since_us > self.stall_timeout.times_us(LONGEST_WAIT, cx);
+        let is_old = |since_us| cx.now_us - since_us > stall_timeout.times_us(LONGEST_WAIT, cx);
         self.doubt_in_the_way(claims, store).filter(|doubt| doubt.stalled_since_us.is_some_and(is_old))
     }
 
     /// The notice that tells a request's delegate which of its keys is congested or in doubt.
-    pub fn contention(&self, id: TxnId, part: &Part, backpressure: Backpressure, cx: &Context) -> Notice {
+    pub(in crate::delivery) fn contention(
+        &self,
+        id: TxnId,
+        part: &Part,
+        backpressure: Backpressure,
+        cx: &Context,
+    ) -> Notice {
         let key = self.overlay.key(backpressure.row);
         let at = part.steps.iter().position(|step| step.key == *key).unwrap_or(part.steps.len()) as u32;
         let stalled_us = backpressure.stalled_since_us.map(|since_us| cx.now_us - since_us);
         Notice::Contended(id, Contention { at, stalled_us })
-    }
-
-    /// Marks the locks that are in doubt and the keys that are congested. Returns the stalled transactions that should be abandoned.
-    pub fn find_stalls(&mut self, env: &mut Env) -> Vec<TxnId> {
-        let patience_us = self.stall_timeout.us(env.cx);
-        let (mut in_the_way, mut slow) = (Vec::new(), Vec::new());
-        env.cx.count_steps(self.open.len());
-        // While all shards answer, a younger one is neither stalled nor slow.
-        let is_calm = env.directory.is_calm(patience_us, env.cx);
-        let young_us = if is_calm { patience_us.min(env.cx.timing.failover_us()) } else { 0 };
-        let old = self.open.opened_before((env.cx.now_us + 1).saturating_sub(young_us));
-        for (&id, open) in old.filter(|(_, open)| !open.progress.is_ending()) {
-            let (is_stalled, waited_us) =
-                (open.is_stalled(patience_us, env), env.cx.now_us - open.timers.opened_us);
-            if is_stalled && !open.may_be_abandoned() {
-                self.conflicts.doubt(open.lock, open.timers.progress_us);
-            } else if is_stalled
-                && self.conflicts.is_in_the_way(open.lock)
-                && !self.is_only_slow(open, patience_us, env)
-                && !self.outwaits_handover(open, env)
-            {
-                in_the_way.push(id);
-                // If the other shards answer, it is only slow. Omitting its sample would bias the timeout downwards.
-                if !open.misses_a_shard(patience_us, env) {
-                    self.stall_timeout.add_sample(2 * patience_us, env.cx);
-                }
-                continue;
-            }
-            if waited_us > LONGEST_WAIT * patience_us {
-                slow.extend(self.conflicts.queued_at(open.lock).map(|row| (row, waited_us)));
-            }
-        }
-        self.conflicts.set_slow(slow);
-        in_the_way
     }
 
     /// Whether its shards answer, though they have yet to save it, and the few others at its keys would be no quicker without it.
@@ -229,18 +249,18 @@ impl Scheduler {
     }
 
     /// The transaction in doubt for which a waiting lock should wait no longer, if any.
-    pub fn doubt_before(&self, lock: LockId, store: &impl View, cx: &mut Context) -> Option<Backpressure> {
+    pub(in crate::delivery) fn doubt_before(
+        &self,
+        lock: LockId,
+        stall_timeout: &StallTimeout,
+        store: &impl View,
+        cx: &mut Context,
+    ) -> Option<Backpressure> {
         let claims = self.conflicts.claims(lock);
         cx.count_steps(claims.len());
         match self.conflicts.owner(lock) {
             Owner::Transaction(_) => self.doubt_in_the_way(claims, store),
-            Owner::Reads => self.doubt_before_reads(claims, store, cx),
+            Owner::Reads => self.doubt_before_reads(claims, stall_timeout, store, cx),
         }
-    }
-}
-
-impl Backpressure {
-    pub fn mark(self) -> Mark {
-        if self.stalled_since_us.is_some() { Mark::AbandonedBehindDoubt } else { Mark::AbandonedCongested }
     }
 }

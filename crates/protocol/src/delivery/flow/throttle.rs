@@ -22,9 +22,9 @@ use std::sync::Arc;
 
 use skein_data::{Applied, Cost, Map};
 
-use super::{ExpiryDebt, PartCosts};
+use super::{ExpiryDebt, PartCosts, Room, small_disks};
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
-use crate::delivery::{Env, Open, Scheduler};
+use crate::delivery::{Env, Open, Queues};
 use crate::{Index, Mark, PreparedPart, Request, TxnId};
 
 /// Work may take this many times as long as its bytes suggest. The rest of a longer turn is put down to other things.
@@ -37,7 +37,7 @@ const MAX_SKIPPED_PAUSE_US: u64 = 6_000;
 const NEEDS_PAUSES_US: u64 = 50_000;
 
 #[derive(Clone, Debug, Default)]
-pub(in crate::delivery) struct Throttle {
+pub(crate) struct Throttle {
     queue: VecDeque<Queued>,
     /// Those that wait for [their records](crate::delivery::fetching) instead.
     aside: Map<TxnId, Queued>,
@@ -63,7 +63,10 @@ pub(in crate::delivery) struct Throttle {
     /// The cost of the deliveries in each block that the store has yet to apply, and of all together.
     unapplied: VecDeque<(Index, u64)>,
     unapplied_bytes: u64,
-    pub(super) expiry_debt: ExpiryDebt,
+    /// The size of the answers to reads that are not cheap, and wait to be sent.
+    large_answer_bytes: u64,
+    pub expiry_debt: ExpiryDebt,
+    pub(in crate::delivery) room: Room,
 }
 
 #[derive(Clone, Debug)]
@@ -104,16 +107,26 @@ impl Throttle {
         }
     }
 
-    /// Notes that the answer to a read was sent. Its bytes were charged for, but encoding it may make this turn long too.
-    pub fn on_answered(&mut self, bytes: u64, cx: &Context) {
+    /// Notes that the answer to a read must wait.
+    pub fn on_answer_kept(&mut self, bytes: u64, cx: &Context) {
         if bytes > cx.settings.limits.cheap_bytes {
-            self.answered_bytes += bytes;
+            self.large_answer_bytes += bytes;
         }
     }
 
-    /// Puts off the next expensive work by this much more.
-    pub fn rest(&mut self, for_us: u64, cx: &Context) {
-        self.rest_until_us = self.rest_until_us.max(cx.now_us) + for_us;
+    /// Notes that such an answer was sent. Its bytes were charged for, but encoding it may make this turn long too.
+    pub fn on_answered(&mut self, bytes: u64, cx: &Context) {
+        if bytes > cx.settings.limits.cheap_bytes {
+            self.answered_bytes += bytes;
+            self.large_answer_bytes -= bytes;
+        }
+    }
+
+    /// Puts off the next expensive work, if small disks need that after these `bytes`.
+    pub fn rest_after_writing(&mut self, bytes: u64, env: &Env) {
+        if let Some(for_us) = small_disks::rest_us(bytes, env) {
+            self.rest_until_us = self.rest_until_us.max(env.cx.now_us) + for_us;
+        }
     }
 
     /// Charges for a run that exceeded its allowance. Most do so early, at their first large record.
@@ -252,81 +265,76 @@ impl Throttle {
     pub fn is_overloaded(&self, cx: &Context) -> bool {
         self.unapplied_bytes > 3 * cx.settings.limits.backlog_bytes
     }
-}
 
-impl Scheduler {
     /// Starts a turn of the event loop. The pause after expensive work is counted from here, when that work is over.
     ///
     /// It lasts as long as the turn that did the work, which may be far longer than the bytes suggest. A cheap request takes
     /// several turns, and with a shorter pause each of them would come after a long one.
     pub fn begin_turn(&mut self, tail: Index, cx: &Context) {
-        let throttle = &mut self.throttle;
-        if throttle.expensive_bytes > 0 {
+        if self.expensive_bytes > 0 {
             // The block after the tail is still being filled.
-            throttle.expensive_index = tail + 1;
+            self.expensive_index = tail + 1;
         }
-        let took_us = cx.monotonic_us - std::mem::replace(&mut throttle.turn_began_us, cx.monotonic_us);
-        let [work_us, answers_us] = [&mut throttle.expensive_bytes, &mut throttle.answered_bytes]
+        let took_us = cx.monotonic_us - std::mem::replace(&mut self.turn_began_us, cx.monotonic_us);
+        let [work_us, answers_us] = [&mut self.expensive_bytes, &mut self.answered_bytes]
             .map(|bytes| std::mem::take(bytes) / cx.settings.limits.expensive_bytes_per_us);
         let rest_us = took_us.clamp(work_us, MAX_UNDERESTIMATE * (work_us + answers_us));
         // The pause alone must not make the next request miss its deadline.
         let rest_us = rest_us.min(cx.timing.refuse_us / 8);
-        let is_needless = rest_us <= MAX_SKIPPED_PAUSE_US && cx.now_us >= throttle.needs_pauses_until_us;
+        let is_needless = rest_us <= MAX_SKIPPED_PAUSE_US && cx.now_us >= self.needs_pauses_until_us;
         let rest_us = if is_needless { 0 } else { rest_us };
-        (throttle.rest_until_us, throttle.cheap_bytes) = (throttle.rest_until_us.max(cx.now_us + rest_us), 0);
+        (self.rest_until_us, self.cheap_bytes) = (self.rest_until_us.max(cx.now_us + rest_us), 0);
     }
 
     /// Whether this turn may go on. Even cheap work adds up, and heartbeats go out only between turns.
     pub fn has_time(&self, cx: &Context) -> bool {
-        self.throttle.cheap_bytes < cx.settings.limits.turn_bytes
+        self.cheap_bytes < cx.settings.limits.turn_bytes
     }
 
     /// Whether this turn may accept more requests. Half of its budget is reserved for finishing earlier ones.
     pub fn takes_requests(&self, cx: &Context) -> bool {
-        2 * self.throttle.cheap_bytes < cx.settings.limits.turn_bytes
+        2 * self.cheap_bytes < cx.settings.limits.turn_bytes
     }
 
     /// When the scheduler needs its next turn if no input arrives. Backlogs are checked again at the next sweep.
     pub fn wake_us(&self, cx: &Context) -> u64 {
-        let throttle = &self.throttle;
-        if !self.takes_requests(cx) || throttle.expensive_bytes + throttle.answered_bytes > 0 {
+        if !self.takes_requests(cx) || self.expensive_bytes + self.answered_bytes > 0 {
             cx.now_us
-        } else if !throttle.is_idle() && throttle.rest_until_us > cx.now_us {
-            throttle.rest_until_us
+        } else if !self.is_idle() && self.rest_until_us > cx.now_us {
+            self.rest_until_us
         } else {
             u64::MAX
         }
     }
 
     fn may_do_expensive_work(&self, env: &Env) -> bool {
-        let (throttle, limits, log) = (&self.throttle, &env.cx.settings.limits, env.group.log());
+        let (limits, log) = (&env.cx.settings.limits, env.group.log());
         let commit = env.group.commit();
-        env.cx.now_us >= throttle.rest_until_us
-            && throttle.expensive_bytes < limits.block_bytes
-            && throttle.unapplied_bytes <= limits.backlog_bytes
+        env.cx.now_us >= self.rest_until_us
+            && self.expensive_bytes < limits.block_bytes
+            && self.unapplied_bytes <= limits.backlog_bytes
             // Cheap writes queue behind these in the log, and heartbeats behind both on the links.
-            && (commit >= throttle.expensive_index || log.bytes_after(commit) <= limits.backlog_bytes / 32)
-            && self.reads.large_answer_bytes() <= limits.backlog_bytes / 32
+            && (commit >= self.expensive_index || log.bytes_after(commit) <= limits.backlog_bytes / 32)
+            && self.large_answer_bytes <= limits.backlog_bytes / 32
             && !env.group.must_pause_log(env.cx)
-            && !self.keeps_many_replies(env)
+            && !self.room.keeps_many_replies(env)
     }
 
     /// What the next piece of work may cost.
-    pub(in crate::delivery) fn allowance(&self, env: &Env) -> u64 {
-        let throttle = &self.throttle;
-        let is_free = throttle.is_serving || (throttle.is_idle() && self.may_do_expensive_work(env));
+    pub fn allowance(&self, env: &Env) -> u64 {
+        let is_free = self.is_serving || (self.is_idle() && self.may_do_expensive_work(env));
         if is_free { u64::MAX } else { env.cx.settings.limits.cheap_bytes }
     }
 
     /// Whether the head of the throttle's queue may be served now.
-    pub(in crate::delivery) fn may_serve_throttled(&self, env: &Env) -> bool {
-        !self.throttle.is_idle() && self.has_time(env.cx) && self.may_do_expensive_work(env)
+    pub fn may_serve_throttled(&self, env: &Env) -> bool {
+        !self.is_idle() && self.has_time(env.cx) && self.may_do_expensive_work(env)
     }
 
     /// The throttled transactions that should be abandoned because a flush is open. It waits for them, and all others wait for it.
-    pub(in crate::delivery) fn throttled_before_flush(&self) -> Vec<TxnId> {
+    pub fn throttled_before_flush(&self, queues: Queues) -> Vec<TxnId> {
         let is_in_the_way = |open: &Open| open.may_be_abandoned() && !open.part.flushes();
-        let queued = self.throttle.ids().take_while(|_| self.conflicts.has_flush());
-        queued.filter(|id| self.open.get(id).is_some_and(is_in_the_way)).collect()
+        let queued = self.ids().take_while(|_| queues.conflicts.has_flush());
+        queued.filter(|id| queues.open.get(id).is_some_and(is_in_the_way)).collect()
     }
 }
