@@ -206,15 +206,19 @@ fn a_slow_reader_of_one_stream_gets_an_entry_that_is_flushed() -> TestResult {
 fn a_slow_reader_of_one_stream_gets_an_entry_that_a_contended_script_trims() -> TestResult {
     let script = "EVAL \"local n = redis.call('INCR', '{b}n') redis.call('XADD', '{b}', 'MAXLEN', 1, n, 'f', 'v') \
                   redis.call('SET', KEYS[1], 1)\" 1 {a}";
-    let mut clients = Clients::new()?;
-    clients.send("s0b", &[script], 50)?;
-    let reader = clients.send("s1b", &["XREAD BLOCK 0 STREAMS {b} 1"], 30)?;
-    clients.cluster.world.pause(node("s1b")?, 100 * DELAY_US);
-    for (writer, run_ms) in [0, 0, 0, 200].into_iter().enumerate() {
-        clients.send("s0b", &[&format!("{script}{writer}")], run_ms)?;
+    // The first adds the entry, and the others contend to trim it.
+    for gap_ms in 0..16 {
+        let mut clients = Clients::new()?;
+        clients.send("s0b", &[script], 50)?;
+        let reader = clients.send("s1b", &["XREAD BLOCK 0 STREAMS {b} 1"], 30)?;
+        clients.cluster.world.pause(node("s1b")?, 100 * DELAY_US);
+        for (writer, run_ms) in [gap_ms, 0, 0, 200].into_iter().enumerate() {
+            clients.send("s0b", &[&format!("{script}{writer}")], run_ms)?;
+        }
+        let replies = clients.sessions.replies(reader);
+        ensure(replies.iter().any(|reply| reply.text.contains("2-0")), (gap_ms, replies))?;
     }
-    let replies = clients.sessions.replies(reader);
-    ensure(replies.iter().any(|reply| reply.text.contains("2-0")), replies)
+    Ok(())
 }
 
 #[test]
