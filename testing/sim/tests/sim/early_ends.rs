@@ -96,7 +96,10 @@ fn check_ttl_starts_in_between(
 }
 
 fn hold(cluster: &mut TestCluster, from: &[&str], to: &str) -> TestResult {
-    from.iter().try_for_each(|from| Ok(cluster.world.hold(node(from)?, node(to)?, 60 * DELAY_US)))
+    for from in from {
+        cluster.world.hold(node(from)?, node(to)?, 60 * DELAY_US);
+    }
+    Ok(())
 }
 
 #[test]
