@@ -158,6 +158,7 @@ A few words come up everywhere:
 - [A time that agrees with the order](dating.md)
 - [One moment for each answer](one-moment.md)
 - [Commands on all keys](all-keys.md)
+- [Numbered databases](databases.md)
 - [How the client follows a failover](client-failover.md)
 - [A proven age for every command](stamps.md)
 - [A write is judged by its connection's progress, not by its age](progress-not-age.md)
