@@ -72,3 +72,30 @@ fn a_lag_leaves_out_trimmed_entries() {
         }
     }
 }
+
+const USES_OF_DATABASES: [&str; 4] =
+    ["SELECT 1", "MOVE owner 1", "COPY owner owner DB 1", "EVAL return(redis.call(ARGV[1],1)) 0 SELECT"];
+
+#[test]
+fn databases_wait_for_their_level() {
+    for commands in USES_OF_DATABASES.into_iter().chain(["ASYNC 1 DB 1; GET owner"]) {
+        let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+        let reply = ask(memory, session, Level(3), &format!("{KEYS}; {commands}"));
+        assert!(reply.contains("-ERR") && reply.contains("level 4"), "{commands}: {reply}");
+        assert_eq!(ask(memory, session, Level(3), "SELECT 0; FLUSHDB; EXISTS owner"), ":0 ");
+    }
+}
+
+#[test]
+fn a_node_that_may_have_missed_their_level_refuses_what_concerns_databases() {
+    let alone = USES_OF_DATABASES.into_iter().chain(["FLUSHDB", "FLUSHALL"]);
+    let in_blocks = alone.clone().map(|command| format!("MULTI; ONCE t SENT 0; {command}; EXEC"));
+    for commands in alone.chain(["ASYNC 1 DB 1; GET owner"]).map(String::from).chain(in_blocks) {
+        let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+        ask(memory, session, Level(3), KEYS);
+        memory.doubts_level = true;
+        let reply = ask(memory, session, Level(3), &commands);
+        assert!(reply.contains("-REFUSED"), "{commands}: {reply}");
+        assert_eq!(ask(memory, session, Level(3), "SELECT 0; EXISTS owner"), ":1 ");
+    }
+}
