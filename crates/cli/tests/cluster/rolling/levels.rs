@@ -98,6 +98,46 @@ fn binding_cuts_off_an_old_node_that_is_connected_and_finalizing_can_be_repeated
 }
 
 #[test]
+fn a_node_that_is_only_bound_does_not_abort_a_block_that_may_have_committed_elsewhere() {
+    let cluster = Cluster::start_like(Spec { level: Some(PREVIOUS), ..Spec::default() }, 1);
+    assert!(post(&cluster, "s0a", &format!("/level/bind/{}", Level::NEWEST)).contains("200 OK"));
+    let reply = cluster.connect("s0a").pipeline(&["MULTI", "MOVE seat 1", "EXEC"]).unwrap().pop().unwrap();
+    assert!(reply.is_error("REFUSED"), "{reply:?}");
+}
+
+#[test]
+fn a_node_of_an_added_shard_does_not_deny_a_new_command_before_it_has_heard_the_level() {
+    let mut cluster = Cluster::start_like(Spec { level: Some(PREVIOUS), ..Spec::default() }, 1);
+    succeeds(&mut cluster.tool("upgrade --finalize"));
+    cluster.resize("add-shard");
+    let (old, new) = (["s0a", "s0b", "s0c"], ["s1a", "s1b", "s1c"]);
+    let start_empty = || {
+        for fault in [Fault::Kill, Fault::Wipe, Fault::Restart] {
+            new.into_iter().for_each(|id| cluster.fault(fault, id));
+        }
+        eventually("its port", || {
+            std::net::TcpStream::connect(cluster.node("s1c").client.to_string()).is_ok()
+        });
+        cluster.connect("s1c")
+    };
+    let command = "MOVE seat 1";
+
+    // It hears only nodes that are at the founding level too.
+    old.into_iter().for_each(|id| cluster.fault(Fault::Pause, id));
+    let reply = start_empty().call(command).unwrap();
+    assert!(reply.is_error("REFUSED"), "{reply:?}");
+
+    // Its first clients wait for a second.
+    let began = std::time::Instant::now();
+    let mut client = start_empty();
+    let queuing = std::thread::spawn(move || client.pipeline(&["MULTI", command]).unwrap().pop().unwrap());
+    old.into_iter().for_each(|id| cluster.fault(Fault::Resume, id));
+    let reply = queuing.join().unwrap();
+    let has_given_up = reply.is_error("REFUSED") && began.elapsed() > Duration::from_secs(1);
+    assert!(!matches!(reply, skein_cluster::resp::Reply::Error(_)) || has_given_up, "{reply:?}");
+}
+
+#[test]
 fn after_finalizing_the_old_program_is_turned_away_and_old_or_empty_disks_are_bound() {
     let (cluster, old) = of_previous_release(Spec::default(), 1);
     let (copy, data) = (cluster.back_up("s0c"), cluster.local.data_dir("s0c"));
