@@ -151,6 +151,12 @@ impl Backup {
                 Ok(None) => break,
                 Err(error) => {
                     run.settle().await?;
+                    // After a rollback the cluster may hold halves of transactions, so an operator must hear of it.
+                    if error.downcast_ref() == Some(&FeedError::NewOrigin)
+                        && run.openness.restore_since().await.is_none()
+                    {
+                        return Err(error);
+                    }
                     let Some(reason) = reason_for_base(&error) else { return Err(error) };
                     self.progress.say(&format!("Some moments cannot be restored: {reason}."));
                     self.standing.send_modify(|it| it.lacks_base = true);

@@ -167,3 +167,26 @@ fn it_adds_no_half_of_a_transaction_that_one_shard_has_lost() {
         );
     }
 }
+
+#[test]
+fn it_ends_with_an_error_when_a_shard_is_rolled_back() {
+    let (cluster, place) = (Cluster::start(2), Place::folder());
+    let [seat, wallet] = [0, 1].map(|shard| cluster.key(shard, "n"));
+    let write =
+        |value| assert_eq!(cluster.ask("s0a", &[format!("MSET {seat} {value} {wallet} {value}")]), ok());
+    write("kept");
+    let mut following = place.follow(&cluster);
+    let pid = Pid::from_child(&following.0);
+    kill_process(pid, Signal::STOP).unwrap();
+    cluster.roll_back_some_after(&["s1a", "s1b", "s1c"], || {
+        write("torn");
+        // The first shard has then committed its half.
+        assert_eq!(cluster.ask("s0a", &[format!("SET {seat} torn")]), ok());
+    });
+    kill_process(pid, Signal::CONT).unwrap();
+
+    eventually("its end", || following.0.try_wait().unwrap().is_some_and(|status| !status.success()));
+    let restored = place.restore(1, "");
+    let values = [&seat, &wallet].map(|key| restored.ask("s0a", &[format!("GET {key}")]));
+    assert_eq!(values, [text("kept"), text("kept")]);
+}
