@@ -28,7 +28,7 @@ pub(crate) fn check(delivery: &Delivery, store: &Records, writes: &[Write], turn
     }
     let is_known = |(key, _): &(&Key, _)| {
         key.owning_key()
-            .is_none_or(|owner| !scratch.unknown_in(key.space.into()).any(|unknown| *unknown == owner))
+            .is_none_or(|owner| !scratch.unknown_in(key.section()).any(|unknown| *unknown == owner))
     };
     let found = BTreeMap::from_iter(scratch.written.iter().filter(is_known));
     let expected = BTreeMap::from_iter(writes.iter().map(|(key, record)| (key, record)).filter(is_known));

@@ -366,7 +366,8 @@ impl Workload {
             && rng.percent(60)
         {
             let keys = &self.shards[rng.pick(&[home, home, 0])];
-            steps.retain(|(key, _)| !key.name.ends_with(keys.tag.as_bytes()));
+            // They must be alone on their shard, and a numbered database has only one.
+            steps.retain(|(key, _)| self.database.is_zero() && !key.name.ends_with(keys.tag.as_bytes()));
             steps.extend(keys.near_the_cost_limit(calls.len(), rng));
         }
         if kind == Kind::Flush {
