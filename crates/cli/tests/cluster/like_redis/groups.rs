@@ -43,10 +43,23 @@ fn compare_edges(skein: &mut Wire, redis: &mut Wire, edges: &str) {
     Pair { skein, redis, recent: &[] }.pipeline(&Vec::from_iter(edges.map(words)));
 }
 
-/// Redis 7.0 has the lag wrong after a trim.
 #[test]
-fn consumer_groups_get_the_replies_that_redis_gives_but_for_their_lag() {
+fn consumer_groups_get_the_replies_that_redis_gives() {
+    let without_removals = |templates: &str| {
+        Vec::from_iter(templates.split(", ").filter(|it| !it.starts_with("XTRIM") && !it.starts_with("XDEL")))
+            .join(", ")
+    };
+    compare(&without_removals(WORK), &without_removals(UPHEAVALS));
+}
+
+/// Redis 7.0 has the lag wrong once a stream's first entries have been trimmed or deleted.
+#[test]
+fn and_so_they_do_with_removals_but_for_their_lag() {
     HIDES_LAG.set(true);
+    compare(WORK, UPHEAVALS);
+}
+
+fn compare(work: &str, upheavals: &str) {
     let cluster = Cluster::start(3);
     let Some((redis, _)) = Redis::start(&cluster) else { return };
     let (mut dealer, mut recent) = (Dealer::new(), Vec::new());
@@ -60,12 +73,17 @@ fn consumer_groups_get_the_replies_that_redis_gives_but_for_their_lag() {
         assert_eq!(load.call(&words("CLIENT SETNAME bulk-load")).error(), None);
         compare_edges(&mut load, redis, EDGES);
     }
+    if !HIDES_LAG.get() {
+        // The edge cases have removed an entry of `u`. This deletes the stream first.
+        let [skein, redis] = &mut wires[0];
+        compare_edges(skein, redis, "EXISTS u");
+    }
     for round in 0..ROUNDS {
         let chosen = dealer.rng.usize(..wires.len());
         let [skein, redis] = &mut wires[chosen];
         let mut pair = Pair { skein, redis, recent: &recent };
         let commands: [Words; 3] = std::array::from_fn(|_| {
-            let templates = if dealer.rng.u8(..25) == 0 { UPHEAVALS } else { WORK };
+            let templates = if dealer.rng.u8(..25) == 0 { upheavals } else { work };
             words(&dealer.stream_command(templates, round))
         });
         match dealer.rng.u8(..4) {
