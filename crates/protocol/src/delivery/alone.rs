@@ -82,8 +82,8 @@ impl Scheduler {
         let Some(Owner::Transaction(ahead)) = self.conflicts.delivered_blocker(lock) else { return };
         if open.can_do_without_vote()
             && !self.slots.has_lost(open)
-            && open.program.is_none()
-            && (self.open[&ahead].program.is_none() || self.open[&ahead].others().next().is_some())
+            && open.stage.script().is_none()
+            && (self.open[&ahead].stage.script().is_none() || self.open[&ahead].others().next().is_some())
             && !self.throttle.holds(id)
             && !self.runner().is_ahead(id, store, env)
             && self.conflicts.may_pass_as_script(lock, &self.overlay.over(store), env.cx)

@@ -23,7 +23,7 @@ use skein_data::{Applied, Claim, Key, Map, Sharing, Timestamp, TokenWindow, Verd
 use super::certify::Run;
 use super::flow::PartCosts;
 use super::scripts::{NoRerun, Rerunning};
-use super::{Env, LockId, Open, Queues, Runner, Scheduler, queues};
+use super::{Env, LockId, Open, Queues, Runner, Scheduler, Stage, queues};
 use crate::context::Context;
 use crate::learner::Others;
 use crate::{Mark, PreparedPart, TxnId};
@@ -80,7 +80,7 @@ impl Scheduler {
                 self.run_last(id, timestamp, &verdicts, is_contended, store, env)
             }
             Some(Others::NeedVote) => self.leave_to_vote(id),
-            None if is_contended || self.open[&id].awaits_others => {}
+            None if is_contended || matches!(self.open[&id].stage, Stage::DecideLast(_)) => {}
             None => self.vote_unless_stale(id, timestamp, store, env),
         }
     }
@@ -93,7 +93,8 @@ impl Scheduler {
         let Some(run) = self.runner().certify(id, Run::Vote(timestamp), store, env) else { return };
         if matches!(&run.verdict, Verdict::Stale(snapshot) if !snapshot.is_mistimed) {
             self.throttle.charge(run.cost.total_bytes(), env.cx);
-            self.open.get_mut(&id).expect("it was just seen").awaits_others = true;
+            let stage = &mut self.open[&id].stage;
+            *stage = Stage::DecideLast(stage.script().expect("only a script is decided").clone());
         } else {
             self.drop_script(id);
             self.vote_on(id, timestamp, run, store, env);
@@ -173,8 +174,8 @@ impl Runner<'_> {
         store: &impl View,
         env: &mut Env,
     ) -> Result<Arc<PreparedPart>, NoRerun> {
-        let Open { part, program, .. } = &self.open[&id];
-        let (old, program) = (part.clone(), program.clone().expect("only a script is run again"));
+        let Open { part, stage, .. } = &self.open[&id];
+        let (old, program) = (part.clone(), stage.script().cloned().expect("only a script is run again"));
         let others = old.others.as_ref().expect("a decider is told the other parts");
         let mut parts = self.rerun(&program, Rerunning::Last(window.time(), &others.records), store, env)?;
         let own = parts.iter().position(|(shard, _)| *shard == env.cx.me.shard).ok_or(NoRerun::Impossible)?;

@@ -21,10 +21,7 @@ pub(super) struct Open {
     pub part: Arc<PreparedPart>,
     pub lock: LockId,
     pub timers: Timers,
-    /// The request, if it is a script that this leader may run again.
-    pub program: Option<Arc<Transaction>>,
-    /// That script was stale in its turn, so this shard [decides](super::deciding) it last.
-    pub awaits_others: bool,
+    pub stage: Stage,
     /// Its proposal has said that this leader may wait for the other shards' votes.
     pub votes_last: bool,
     /// It applies again if the proposal is lost before it is logged.
@@ -38,6 +35,42 @@ pub(super) struct Open {
     pub dating: Option<Box<DatingRecord>>,
     /// This leader's last [offer](super::offers), and the timestamp that it was for.
     pub offer: Option<Box<(Timestamp, Offer)>>,
+}
+
+/// How a transaction gets its verdict once its turn has come. It is chosen with the proposal. A script may fall back to [`Vote`](Self::Vote),
+/// which may lead to [`Granted`](Self::Granted).
+#[derive(Clone, Debug, Default)]
+pub(super) enum Stage {
+    /// Its part is certified, and voted on.
+    #[default]
+    Vote,
+    /// It has got its lock for this timestamp, and has said so in place of a vote, because it needs a [date](super::dating).
+    Granted(Timestamp, Dating),
+    /// It is this [script](super::scripts) of one shard, which is run again if it is stale.
+    Rerun(Arc<Transaction>),
+    /// It is this script of several shards. If that has rivals or is stale, this shard [decides](super::deciding) it last.
+    MayDecide(Arc<Transaction>),
+    /// That script was stale in its turn, and waits for the other shards' votes.
+    DecideLast(Arc<Transaction>),
+    /// An earlier leader has [withdrawn](super::withdrawing) from it, and logged the vote.
+    RepeatVote,
+}
+
+impl Stage {
+    /// The request, if this leader may still run it again.
+    #[inline]
+    pub fn script(&self) -> Option<&Arc<Transaction>> {
+        match self {
+            Self::Rerun(script) | Self::MayDecide(script) | Self::DecideLast(script) => Some(script),
+            Self::Vote | Self::Granted(..) | Self::RepeatVote => None,
+        }
+    }
+
+    /// The timestamp for which it has got its lock ahead of its vote, and what this shard has said with that.
+    #[inline]
+    pub fn grant(&self) -> Option<(Timestamp, Dating)> {
+        if let Self::Granted(timestamp, dating) = *self { Some((timestamp, dating)) } else { None }
+    }
 }
 
 /// The run that a vote came from; see [`kept_run`](super::kept_run).
@@ -62,8 +95,6 @@ pub(super) struct Timers {
 /// How far the [dating](super::dating) of a transaction has come.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct DatingRecord {
-    /// The timestamp for which it has got its lock and no vote, and what this shard has said with that.
-    pub grant: Option<(Timestamp, Dating)>,
     /// What the other shards have said, once it is locked everywhere.
     pub others: Option<Dating>,
     /// The time that a script expects, if it held its locks on all shards no later. That will be its date.
@@ -166,15 +197,14 @@ impl Open {
             next_query,
             fates_queried_us: now_us,
         };
-        let (program, awaits_others, limit, withholds_summary, withheld, dating) = Default::default();
+        let (stage, limit, withholds_summary, withheld, dating) = Default::default();
         Box::new(Self {
             progress,
             proposed,
             part,
             lock,
             timers,
-            program,
-            awaits_others,
+            stage,
             limit,
             withholds_summary,
             withheld,

@@ -341,7 +341,7 @@ impl Scheduler {
     pub(super) fn is_held_by_slots(&mut self, id: TxnId, cx: &Context) -> bool {
         let open = &self.open[&id];
         // A script whose keys have gone is not run again, and so votes like any other part.
-        if open.program.is_some() && self.slots.has_lost(open) {
+        if open.stage.script().is_some() && self.slots.has_lost(open) {
             self.leave_to_vote(id);
             return true;
         }

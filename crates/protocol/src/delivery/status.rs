@@ -72,7 +72,7 @@ impl Scheduler {
             // One that votes late has not asked for its turn yet, and so has no blocker.
             let waits_for_own_disks = || {
                 open.index() > env.group.commit()
-                    && open.program.is_none()
+                    && open.stage.script().is_none()
                     && (self.conflicts.waits_for(open.lock).is_some()
                         || self.conflicts.votes_late(open.lock, now_us))
             };

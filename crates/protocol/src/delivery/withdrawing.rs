@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use skein_data::{Map, Part, ShardId, Sharing, Verdict};
 
-use super::{Alarms, Entry, Env, Open, Queues, Reporter, Scheduler};
+use super::{Alarms, Entry, Env, Open, Queues, Reporter, Scheduler, Stage};
 use crate::context::Context;
 use crate::routing::Directory;
 use crate::{Destinations, Evidence, Fate, Index, NodeId, Outcome, TxnId};
@@ -174,6 +174,8 @@ impl Withdrawals {
             open.proposed.part = open.part.packed_whole();
             open.part = Arc::new((&open.proposed.part).into());
             index = env.log(Entry::Amend(id, open.proposed.part.clone()));
+        } else {
+            open.stage = Stage::RepeatVote;
         }
         self.0.insert(id, index);
         alarms.wake_on_commit(index, id);
