@@ -18,7 +18,7 @@ A reading counts only if the leader has seen the time go on since its ballot. A 
 What stays:
 
 - A part of over 4 KiB gets 4 s more for each megabyte.
-- A write of several shards that all accept in time takes the highest of their timestamps, so one whose clock is fast can place it after a later write.
+- A write of several shards that all accept in time takes the highest of their timestamps, so one whose clock is fast can place it after a later write. [That was fixed later.](inherited-write-overwrites-later-ones.md)
 
 ## Test
 

@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 
 On real processes, with no fault. Eight blocks queued at a counter, and the last also created a key. A script then counted such keys, found none, and saved 0. The feed had the key first.
-Clients got no wrong answer, but a copy passed through a state that no serial order has, and `restore --until` could stop at one.
+Clients got no wrong answer, but a copy passed through a state that no serial order has. `restore --until` gave such a state in two of three tries, and in none after the fix.
 
 ## Cause
 

@@ -224,6 +224,20 @@ impl SlotMap {
         self.runs().filter(move |(_, owner)| *owner == shard).map(|(slots, _)| slots)
     }
 
+    /// The longest runs among `slots` whose owners are `wanted`, in order.
+    pub fn runs_in(
+        &self,
+        slots: RangeInclusive<u16>,
+        wanted: impl Fn(ShardId) -> bool,
+    ) -> Vec<RangeInclusive<u16>> {
+        let runs =
+            self.ranges_in(slots.clone()).chunk_by(|one, next| wanted(one.owner) == wanted(next.owner));
+        let wanted = runs.filter(|run| wanted(run[0].owner));
+        wanted
+            .map(|run| run[0].first.max(*slots.start())..=run[run.len() - 1].last.min(*slots.end()))
+            .collect()
+    }
+
     /// Whether `slots` are any slots at all, and `shard` is a shard.
     pub fn has(&self, slots: &RangeInclusive<u16>, shard: ShardId) -> bool {
         !slots.is_empty() && *slots.end() < SLOTS && shard < self.shards()
@@ -237,10 +251,13 @@ impl SlotMap {
     /// The map in which each slot has the owner with the latest epoch, here or in `news`. It is a clone if there is nothing new.
     #[must_use]
     pub fn with_all(&self, news: &[SlotRange]) -> Self {
-        news.iter().filter(|news| self.has(&news.slots(), news.owner)).fold(self.clone(), |map, &news| {
-            let is_new = map.ranges_in(news.slots()).iter().any(|old| old.epoch < news.epoch);
-            if is_new { map.with(news) } else { map }
-        })
+        let is_new = |news: &&SlotRange| {
+            self.has(&news.slots(), news.owner)
+                && self.ranges_in(news.slots()).iter().any(|old| old.epoch < news.epoch)
+        };
+        let news = Vec::from_iter(news.iter().filter(is_new));
+        // A map's own ranges are in order, so all of them take one pass.
+        news.chunk_by(|one, next| one.last < next.first).fold(self.clone(), |map, news| map.with(news))
     }
 
     /// The map in which the first active shard has the slots of all that have left, for when nobody knows where those went.
@@ -256,17 +273,19 @@ impl SlotMap {
         })))
     }
 
-    fn with(&self, news: SlotRange) -> Self {
-        let mut ranges = Vec::with_capacity(self.0.ranges.len() + 2);
+    /// `news` are in order, and do not overlap.
+    fn with(&self, mut news: &[&SlotRange]) -> Self {
+        let mut ranges = Vec::with_capacity(self.0.ranges.len() + 2 * news.len());
         for &old in &self.0.ranges {
-            let (first, last) = (old.first.max(news.first), old.last.min(news.last));
-            if first > last || old.epoch >= news.epoch {
-                ranges.push(old);
-                continue;
+            news = &news[news.partition_point(|new| new.last < old.first)..];
+            let mut first = old.first;
+            let overlapping = news.iter().map_while(|new| new.within(old.slots()));
+            for new in overlapping.filter(|new| new.epoch > old.epoch) {
+                ranges.extend((first < new.first).then(|| SlotRange { first, last: new.first - 1, ..old }));
+                ranges.push(new);
+                first = new.last + 1;
             }
-            ranges.extend((old.first < first).then(|| SlotRange { last: first - 1, ..old }));
-            ranges.push(SlotRange { first, last, ..news });
-            ranges.extend((last < old.last).then(|| SlotRange { first: last + 1, ..old }));
+            ranges.extend(old.within(first..=old.last));
         }
         self.with_ranges(ranges)
     }

@@ -132,7 +132,7 @@ pub enum Event {
         has_deadlines: bool,
     },
     /// A leg of a walk is done.
-    Walked(Box<ScanChunk>, WalkResult),
+    Walked(Box<ScanChunk>, Vec<(u16, WalkResult)>),
     /// The export with this number is done.
     Exported(u64, Exported),
 }

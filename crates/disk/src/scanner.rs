@@ -30,15 +30,22 @@ pub(super) fn run(store: &Store, scans: &mpsc::Receiver<Scan>) {
                 due.iter().for_each(|due| _ = store.warm(&due.key, u64::MAX));
                 Event::Due { due, has_deadlines: reader.has_deadlines() }
             }
-            Scan::Walk(chunk @ ScanChunk { end, now_ms, snapshot: None, .. }) => {
-                let read = || node.state().count_read(|| reader.walk(&chunk.walk, end, now_ms));
+            Scan::Walk(chunk @ ScanChunk { now_ms, snapshot: None, .. }) => {
+                let read = || {
+                    let keys = reader.key_snapshot(chunk.walk.database);
+                    chunk.read(|walk, end| node.state().count_read(|| keys.walk(walk, end, now_ms, None)))
+                };
                 let walked = retry_on_damage(node, read);
                 Event::Walked(Box::new(chunk), walked)
             }
             // No repair mends a snapshot's files, so the leg is dropped if they are damaged.
-            Scan::Walk(chunk @ ScanChunk { end, now_ms, snapshot: Some((taker, gone_ms)), .. }) => {
+            Scan::Walk(chunk @ ScanChunk { now_ms, snapshot: Some((taker, gone_ms)), .. }) => {
                 let Some(keys) = store.key_snapshots.get(taker) else { continue };
-                let read = || node.state().count_read(|| keys.walk(&chunk.walk, end, now_ms, Some(gone_ms)));
+                let read = || {
+                    chunk.read(|walk, end| {
+                        node.state().count_read(|| keys.walk(walk, end, now_ms, Some(gone_ms)))
+                    })
+                };
                 let Some(walked) = retry_on_damage_until(node, 0, read) else { continue };
                 Event::Walked(Box::new(chunk), walked)
             }

@@ -111,6 +111,7 @@ pub enum LearnerState {
 }
 
 /// Asks a leader to give some of its slots to another shard. It moves the first of them, and as many more as it can copy in a few seconds.
+/// From level 4 it need own only the first, and passes over those of other shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveOrder {
     /// The first slot.

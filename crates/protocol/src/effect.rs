@@ -105,6 +105,10 @@ pub struct ScanChunk {
     pub end: u64,
     /// The range's epoch.
     pub epoch: Timestamp,
+    /// The shard's further ranges on the walk's way. They are [read ahead](Self::read), so that a walk needs no round trip for each.
+    pub ahead: Vec<skein_data::SlotRange>,
+    /// No further range is begun once so many keys have been found.
+    pub enough_keys: u64,
     /// Keys whose deadlines are not after this are reported as due.
     pub now_ms: u64,
     /// The snapshot to read instead of the store, and a time. Keys whose deadlines are not after that are left out.

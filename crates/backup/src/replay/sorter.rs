@@ -95,7 +95,7 @@ impl Sorter {
             part.map(|(_, change)| shard_ms(change)).context("the backup has only one end of a move")
         };
         let slots = self.slots[flip.first.into()..=flip.last.into()].iter_mut();
-        for slot in slots.filter(|slot| timestamp > slot.piece.epoch) {
+        for slot in slots.filter(|slot| timestamp > slot.piece.epoch && slot.owner == flip.from) {
             slot.shift_ms += time_at(flip.to)? - time_at(flip.from)?;
             slot.owner = flip.to;
         }

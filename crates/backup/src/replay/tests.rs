@@ -1,6 +1,7 @@
 //! A model of three shards that write, flush and move slots, while pieces are taken from them at random times.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use fastrand::Rng;
 use skein_data::{
@@ -57,12 +58,16 @@ impl Model {
         change.into_iter().for_each(|change| self.log(shard, change));
     }
 
-    fn flip(&mut self, range: usize, to: ShardId, timestamp: Timestamp) {
-        let ((from, _), (first, last)) =
-            (std::mem::replace(&mut self.ranges[range], (to, timestamp)), slots_of(range));
-        let rows = Vec::from_iter(
-            self.shards[usize::from(from)].0.extract_if(.., |key, _| range_of(key) == Some(range)),
-        );
+    /// Moves the ranges in `span` that have the same owner as the first.
+    fn flip(&mut self, span: RangeInclusive<usize>, to: ShardId, timestamp: Timestamp) {
+        let (from, first, last) =
+            (self.ranges[*span.start()].0, slots_of(*span.start()).0, slots_of(*span.end()).1);
+        self.ranges[span.clone()]
+            .iter_mut()
+            .filter(|(owner, _)| *owner == from)
+            .for_each(|it| *it = (to, timestamp));
+        let is_moved = |key: &Key, _: &mut _| range_of(key).is_some_and(|range| span.contains(&range));
+        let rows = Vec::from_iter(self.shards[usize::from(from)].0.extract_if(.., is_moved));
         self.shards[usize::from(to)].0.extend(rows);
         let mut change = Change::default();
         (change.timestamp, change.flip) = (timestamp, Some(Handover { first, last, from, to }));
@@ -81,7 +86,10 @@ impl Model {
         match rng.u8(..12) {
             0 => self.deliver(owner, &Key::all(), Op::Flush, None, timestamp),
             1 => (0..SHARDS).for_each(|shard| self.deliver(shard, &Key::all(), Op::Flush, None, timestamp)),
-            2 | 3 => self.flip(range, (owner + rng.u16(1..SHARDS)) % SHARDS, timestamp),
+            2 | 3 => {
+                let last = if rng.bool() { range } else { TAGS.len() - 1 };
+                self.flip(range..=last, (owner + rng.u16(1..SHARDS)) % SHARDS, timestamp)
+            }
             4 => self.deliver(owner, if rng.bool() { &key } else { &list }, Op::Delete, None, timestamp),
             5 | 6 => {
                 self.deliver(owner, &key, Op::Set(rng.u8(..).to_string().into()), Some(token), timestamp)

@@ -10,7 +10,7 @@ use skein_cluster::balance::Transfer;
 use skein_cluster::{
     ClusterStatus, Error, MoveOrder, MoveReport, NodeReport, NodeStatus, RemoteCluster, ShardStatus,
 };
-use skein_data::{MoveId, SLOTS, ShardId};
+use skein_data::{Level, MoveId, SLOTS, ShardId};
 
 use crate::options::TargetArgs;
 use crate::shared_poll::SharedPoll;
@@ -66,7 +66,8 @@ pub fn run(Args { target, slots, to, pace }: Args) -> anyhow::Result<()> {
     let mut cluster = target.find()?.remote().refreshed()?;
     let (shards, began) = (cluster.config.shards.len(), Instant::now());
     ensure!(usize::from(to) < shards, "there is no shard {to}; the last is {}", shards - 1);
-    let (bytes, took) = (transfer(&Followed::new(&mut cluster), &slots, to, pace)?, began.elapsed());
+    let (bytes, took) =
+        (transfer(&Followed::new(&mut cluster), std::slice::from_ref(&slots), to, pace)?, began.elapsed());
     wait_for_leftovers(&mut cluster, &slots).context("the slots have moved")?;
     let (first, last) = slots.into_inner();
     say!("Shard {to} has slots {first}-{last}. Copied {} in {:.1} s.", ByteSize(bytes), took.as_secs_f64());
@@ -123,7 +124,7 @@ fn check_room(plan: &[Transfer], status: &ClusterStatus) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Makes these moves, at once where they have no shard in common. Returns the bytes that were copied.
+/// Makes these moves, which are in order, at once where they have no shard in common. Returns the bytes that were copied.
 pub fn carry_out(cluster: &mut RemoteCluster, mut plan: Vec<Transfer>, pace: Pace) -> anyhow::Result<u64> {
     let ((done, ends), mut busy, mut result) = (mpsc::channel(), Vec::new(), Ok(0));
     let cluster = &Followed::new(cluster);
@@ -132,7 +133,9 @@ pub fn carry_out(cluster: &mut RemoteCluster, mut plan: Vec<Transfer>, pace: Pac
         loop {
             let is_free = |it: &Transfer| !busy.contains(&it.from) && !busy.contains(&it.to);
             if let Some(at) = plan.iter().position(is_free).filter(|_| result.is_ok()) {
-                let (Transfer { slots, from, to, .. }, done) = (plan.remove(at), done.clone());
+                let (Transfer { from, to, .. }, done) = (plan[at].clone(), done.clone());
+                let alike = plan.extract_if(.., |it| (it.from, it.to) == (from, to));
+                let slots = Vec::from_iter(alike.map(|it| it.slots));
                 busy.extend([from, to]);
                 scope.spawn(move || drop(done.send(([from, to], transfer(cluster, &slots, to, pace)))));
             } else if busy.is_empty() {
@@ -146,9 +149,13 @@ pub fn carry_out(cluster: &mut RemoteCluster, mut plan: Vec<Transfer>, pace: Pac
     })
 }
 
-/// Gives the slots to the shard `to`, from wherever they are. Returns the bytes that were copied.
-fn transfer(cluster: &Followed, slots: &RangeInclusive<u16>, to: ShardId, pace: Pace) -> anyhow::Result<u64> {
-    let whole = MoveOrder { first: *slots.start(), last: *slots.end(), to, bytes_per_s: pace.rate };
+/// Gives these runs of slots, which are in order, to the shard `to`, from wherever they are. Returns the bytes that were copied.
+fn transfer(
+    cluster: &Followed,
+    slots: &[RangeInclusive<u16>],
+    to: ShardId,
+    pace: Pace,
+) -> anyhow::Result<u64> {
     let (mut advanced_at, mut last_seen, mut bytes) = (Instant::now(), None, 0);
     let mut late = Vec::new();
     loop {
@@ -156,7 +163,7 @@ fn transfer(cluster: &Followed, slots: &RangeInclusive<u16>, to: ShardId, pace: 
         let target = status.shards.get(to.into()).filter(|shard| !shard.is_leaving);
         let target = target
             .with_context(|| format!("shard {to} is leaving or has been removed, and takes no slots"))?;
-        let next = next_order(&status, whole);
+        let next = next_order(&status, slots, to, pace);
         let outcome = match next {
             Some((source, order)) => {
                 give(&cluster.at_start, source, order, &mut late).map(|report| bytes += report.bytes)
@@ -188,15 +195,28 @@ enum Failure {
     Lasting(String),
 }
 
-/// For the first of the slots that the target lacks, and those that follow it on the same shard.
-fn next_order(status: &ClusterStatus, whole: MoveOrder) -> Option<(&ShardStatus, MoveOrder)> {
-    let sources = status.shards.iter().filter(|shard| shard.id != whole.to);
-    let orders = sources.flat_map(|shard| {
-        shard.slots.iter().map(move |&[first, last]| {
-            (shard, MoveOrder { first: first.max(whole.first), last: last.min(whole.last), ..whole })
-        })
+/// For the first of the `wanted` slots that the shard `to` lacks, and those that follow it on the same shard.
+fn next_order<'a>(
+    status: &'a ClusterStatus,
+    wanted: &[RangeInclusive<u16>],
+    to: ShardId,
+    pace: Pace,
+) -> Option<(&'a ShardStatus, MoveOrder)> {
+    let is_wanted = |slot: &u16| {
+        wanted.get(wanted.partition_point(|run| run.end() < slot)).is_some_and(|run| run.contains(slot))
+    };
+    let orders = status.shards.iter().filter(|shard| shard.id != to).filter_map(|shard| {
+        let leader = shard.leader().and_then(|it| it.status.as_ref());
+        let may_have_gaps = leader.is_some_and(|it| it.levels.active >= Level::DATABASES);
+        let mut own = shard.slots.iter().flat_map(|&[first, last]| first..=last);
+        let first = own.find(is_wanted)?;
+        let following = own
+            .zip(first + 1..)
+            .take_while(|(slot, next)| is_wanted(slot) && (may_have_gaps || slot == next));
+        let last = following.last().map_or(first, |(slot, _)| slot);
+        Some((shard, MoveOrder { first, last, to, bytes_per_s: pace.rate }))
     });
-    orders.filter(|(_, order)| order.first <= order.last).min_by_key(|(_, order)| order.first)
+    orders.min_by_key(|(_, order)| order.first)
 }
 
 /// The move from `source` to the shard `to` that is under way.

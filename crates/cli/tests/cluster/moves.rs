@@ -301,3 +301,24 @@ fn the_status_of_many_shards_has_every_move_although_few_nodes_tell_of_each() {
     let told = |shard| status.leader(shard).unwrap().status.as_ref().unwrap().moved_slots.len();
     assert_eq!([3, 5].map(told), [1, 0]);
 }
+
+#[test]
+fn a_shard_with_many_ranges_is_counted_and_emptied_in_one_go() {
+    let cluster = Cluster::start(3);
+    let pairs = Vec::from_iter((0..2_000).map(|number| format!("key{number} {number}")));
+    assert_eq!(cluster.ask("s0a", &[format!("MSET {}", pairs.join(" "))]), ok());
+    for piece in 1..9 {
+        cluster.move_slots(&format!("{}-{}", 600 * piece, 600 * piece + 299), 1 + piece % 2);
+    }
+    let check_keys = || {
+        assert_eq!(cluster.ask("s1b", &["DBSIZE"]), Reply::Integer(2_000));
+        assert_eq!(names(cluster.ask("s1b", &["KEYS *"])).len(), 2_000);
+        assert_eq!(BTreeSet::from_iter(scan(&mut cluster.connect("s2b"))).len(), 2_000);
+    };
+    check_keys();
+    let output = skein(cluster.local.dir(), "remove-shard 0").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    // A busy machine may cut a move short, but not into as many as there are ranges.
+    assert!(output.status.success() && (2..9).contains(&said.matches("Moved slots").count()), "{said}");
+    check_keys();
+}

@@ -33,7 +33,7 @@ pub struct Change {
     pub offset_ms: i64,
     /// It has first removed all the shard's keys, of every database. The rest is what it has done afterwards.
     pub flushes: bool,
-    /// It has given these slots to another shard, whose epoch for them is the timestamp. Both shards record that.
+    /// It has given those of these slots that the source owned to another shard, whose epoch for them is the timestamp. Both shards record that.
     pub flip: Option<Handover>,
     /// It has ended a restore, whose rows are in no change, is a flip from before a forced recovery of its shard, or
     /// [stands in](ControlOp::Adopt) for a flip that the shard has lost. No reader can go on from before it.
@@ -146,7 +146,7 @@ impl Change {
             if matches!(action, ControlOp::Restore { next: RestoreStage::Restored(_), .. }) {
                 return Verdict::are_applied(verdicts).then_some(Self { restores: true, ..change });
             }
-            let flips = matches!(action, ControlOp::Flip { .. }) && Verdict::are_applied(verdicts);
+            let flips = action.flipped().is_some() && Verdict::are_applied(verdicts);
             return flips.then_some(Self { flip: Some(*handover), ..change });
         }
         change.flushes =

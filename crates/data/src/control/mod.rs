@@ -93,7 +93,8 @@ pub enum ControlOp {
     /// At these shards: changes nothing, and outputs its counter, at which a cut respects real time. It locks all slots, so no later write is
     /// answered before every shard's clock has passed it. Like a read of several shards, it may be given up even after a vote.
     Mark(Vec<ShardId>),
-    /// At these shards, which are all the active ones: goes on to the next roster. Of two that follow the same roster, one fails.
+    /// At these shards, which are all the active ones: goes on to a roster in which one more is leaving or removed. It fits any lower
+    /// version, so it must raise the version by just one. Otherwise it would overwrite a rival.
     Resize(Arc<MapChanges>, Vec<ShardId>),
     /// At `handover.from`: takes a roster that has been decided. Only a shard that is new, leaving or has lost commits needs that.
     AdoptRoster(Arc<MapChanges>),
@@ -113,7 +114,8 @@ pub enum ControlOp {
     LastFlush(MoveId, Timestamp),
     /// At `handover.from`: opens, changes or closes its claim to replace a server, and outputs its counter.
     Succession(Succession),
-    /// At the shards that stay active: goes on to a roster in which others are leaving or removed, unless those may have a slot.
+    /// At the shards that stay active: replaces the roster, unless that is past the version `after`, or a shard that `next` closes may have
+    /// a slot. This evicts shards, and adds them.
     Evict {
         /// That roster.
         next: Arc<MapChanges>,
@@ -124,9 +126,35 @@ pub enum ControlOp {
     },
     /// At the target: has it record its changes for so many milliseconds, as the source does.
     Record(u64),
+    /// A [`Begin`](Self::Begin) of only these runs of slots, which are all that the source owns among the handover's. The move's other steps
+    /// name the whole span. It needs [level 4](crate::Level::DATABASES).
+    BeginRuns(Vec<RangeInclusive<u16>>),
+    /// The [`Flip`](Self::Flip) of such a move, with the same fields.
+    FlipRuns {
+        /// The move.
+        id: MoveId,
+        /// How many chunks the target must have.
+        chunks: u32,
+        /// The time that the target must have reached.
+        not_before_ms: u64,
+        /// The source may have forgotten the tokens that were sent before this.
+        token_floor_ms: u64,
+        /// All that the source owns among the sealed slots.
+        runs: Vec<RangeInclusive<u16>>,
+    },
 }
 
 impl ControlOp {
+    /// Whether it starts a move.
+    pub fn is_begin(&self) -> bool {
+        matches!(self, Self::Begin | Self::BeginRuns(_))
+    }
+
+    /// The move, if it is the flip of one.
+    pub fn flipped(&self) -> Option<MoveId> {
+        if let Self::Flip { id, .. } | Self::FlipRuns { id, .. } = self { Some(*id) } else { None }
+    }
+
     /// The roster that it is to decide.
     #[inline]
     pub fn next_roster(&self) -> Option<&Roster> {
@@ -190,11 +218,20 @@ impl Control {
         }
     }
 
+    /// The slots that it concerns, in order.
+    pub fn runs(&self) -> Vec<RangeInclusive<u16>> {
+        match &self.action {
+            ControlOp::BeginRuns(runs) | ControlOp::FlipRuns { runs, .. } => runs.clone(),
+            _ => vec![self.handover.slots()],
+        }
+    }
+
     /// Its destinations.
     pub fn shards(&self) -> Vec<ShardId> {
         let Handover { from, to, .. } = self.handover;
         match self.action {
             ControlOp::Begin | ControlOp::Flip { .. } => vec![from, to],
+            ControlOp::BeginRuns(_) | ControlOp::FlipRuns { .. } => vec![from, to],
             ControlOp::AdoptRoster(_) | ControlOp::Succession(_) => vec![from],
             ControlOp::Load { .. } | ControlOp::LastFlush(..) => vec![to],
             ControlOp::Mark(ref shards) | ControlOp::Resize(_, ref shards) => shards.clone(),

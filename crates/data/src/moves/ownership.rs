@@ -169,7 +169,12 @@ impl Ownership {
         flushed.iter().any(|it| self.is_moving(&it.slot().map_or(0..=SLOTS - 1, |slot| slot..=slot)))
     }
 
-    /// Whether its move concerns any of these slots.
+    /// The runs that it owns among these slots.
+    pub fn own_runs(&self, slots: RangeInclusive<u16>) -> Vec<RangeInclusive<u16>> {
+        self.map.runs_in(slots, |owner| owner == self.shard)
+    }
+
+    /// Whether the span of its move has any of these slots.
     pub fn is_moving(&self, slots: &RangeInclusive<u16>) -> bool {
         self.state.moving.is_some_and(|moving| overlap(slots, moving.handover.slots()))
     }
@@ -213,7 +218,11 @@ impl Ownership {
                     && self.map.has(&slots, handover.to)
                     && self.owns(slots)
             }
-            ControlOp::Begin | ControlOp::Resize(..) if self.state.restore.is_closed() => false,
+            ControlOp::Begin | ControlOp::BeginRuns(_) | ControlOp::Resize(..)
+                if self.state.restore.is_closed() =>
+            {
+                false
+            }
             ControlOp::Resize(next, _) if next.roster.is_closed(self.shard) && !self.is_empty() => false,
             ControlOp::Resize(next, _) | ControlOp::AdoptRoster(next) => {
                 self.state.roster.version() < next.roster.version()
@@ -224,8 +233,19 @@ impl Ownership {
                     && self.can_spare_closed(next)
             }
             _ if !self.map.has(&slots, handover.to) => false,
-            ControlOp::Begin if !self.map.is_active(handover.to) => false,
-            ControlOp::Begin if self.state.moving.is_some() || handover.from == handover.to => false,
+            _ if action.is_begin() && !self.map.is_active(handover.to) => false,
+            _ if action.is_begin() && (self.state.moving.is_some() || handover.from == handover.to) => false,
+            // The source copies all rows of the span, so it must have none between its runs.
+            ControlOp::BeginRuns(_) if self.has_leftovers(&slots) => false,
+            ControlOp::BeginRuns(runs) | ControlOp::FlipRuns { runs, .. }
+                if is_source && *runs != self.own_runs(slots.clone()) =>
+            {
+                false
+            }
+            ControlOp::BeginRuns(_) if is_source => true,
+            ControlOp::BeginRuns(runs) => {
+                runs.iter().all(|run| self.map.has(run, handover.to) && self.is_foreign(run.clone()))
+            }
             ControlOp::Begin if is_source => self.owns(slots),
             ControlOp::Begin => !self.has_leftovers(&slots) && self.is_foreign(slots),
             ControlOp::Load { id, number, .. } => match named(id) {
@@ -236,8 +256,11 @@ impl Ownership {
             },
             ControlOp::LastFlush(id, _) => named(id).is_some() && self.map.slots(self.shard).next().is_none(),
             ControlOp::Seal(id) => named(id).is_some(),
-            ControlOp::Flip { id, .. } if is_source => named(id).is_some_and(|moving| moving.is_sealed),
-            ControlOp::Flip { id, chunks, not_before_ms, .. } => match named(id) {
+            ControlOp::Flip { id, .. } | ControlOp::FlipRuns { id, .. } if is_source => {
+                named(id).is_some_and(|moving| moving.is_sealed)
+            }
+            ControlOp::Flip { id, chunks, not_before_ms, .. }
+            | ControlOp::FlipRuns { id, chunks, not_before_ms, .. } => match named(id) {
                 Some(_) if window.now_ms < *not_before_ms => {
                     return Some(Rejection::Declined { position: 0 });
                 }
@@ -254,23 +277,30 @@ impl Ownership {
     }
 
     /// Takes in a control that has committed at `timestamp`.
-    pub fn apply(&mut self, &Control { handover, ref action }: &Control, timestamp: Timestamp) {
+    pub fn apply(&mut self, control: &Control, timestamp: Timestamp) {
+        let &Control { handover, ref action } = control;
         let (state, Handover { first, last, to, .. }) = (&mut self.state, handover);
         self.is_as_founded = false;
         match *action {
-            ControlOp::Begin => {
+            ControlOp::Begin | ControlOp::BeginRuns(_) => {
                 state.moving = Some(Move { id: timestamp.counter, handover, chunks: 0, is_sealed: false })
             }
             ControlOp::Load { .. } => state.moving.iter_mut().for_each(|moving| moving.chunks += 1),
             ControlOp::Seal(id) => state.moving = Some(Move { id, handover, chunks: 0, is_sealed: true }),
-            ControlOp::Flip { id, token_floor_ms, .. } => {
+            ControlOp::Flip { id, token_floor_ms, .. } | ControlOp::FlipRuns { id, token_floor_ms, .. } => {
                 state.moving = None;
                 if to == self.shard {
                     state.token_floor_ms = state.token_floor_ms.max(token_floor_ms);
                 } else {
                     state.leftovers.push(Leftovers { id, first, last });
                 }
-                self.learn(&[SlotRange { first, last, owner: to, epoch: timestamp }]);
+                let runs = control.runs().into_iter().map(RangeInclusive::into_inner);
+                self.learn(&Vec::from_iter(runs.map(|(first, last)| SlotRange {
+                    first,
+                    last,
+                    owner: to,
+                    epoch: timestamp,
+                })));
             }
             ControlOp::LastFlush(..) => {}
             ControlOp::Cancel(..) => self.end_move(),
@@ -303,10 +333,12 @@ impl Ownership {
 
     /// Ends the move without a flip. A flush does that too, since it removes what has been loaded, and not what is on its way.
     pub fn end_move(&mut self) {
-        if let Some(Move { id, handover: Handover { first, last, to, .. }, .. }) = self.state.moving.take()
-            && to == self.shard
+        if let Some(Move { id, handover, .. }) = self.state.moving.take()
+            && handover.to == self.shard
         {
-            self.state.leftovers.push(Leftovers { id, first, last });
+            let loaded = self.map.runs_in(handover.slots(), |owner| owner != self.shard);
+            let loaded = loaded.into_iter().map(RangeInclusive::into_inner);
+            self.state.leftovers.extend(loaded.map(|(first, last)| Leftovers { id, first, last }));
         }
     }
 

@@ -16,7 +16,9 @@ impl Control {
     /// What it outputs if it fits.
     pub fn outputs(&self, window: TokenWindow, timestamp: Timestamp) -> Vec<(u32, Output)> {
         match self.action {
-            ControlOp::Begin | ControlOp::Mark(_) => vec![(0, Output::Integer(timestamp.counter as i64))],
+            ControlOp::Begin | ControlOp::BeginRuns(_) | ControlOp::Mark(_) => {
+                vec![(0, Output::Integer(timestamp.counter as i64))]
+            }
             ControlOp::Restore { .. } | ControlOp::Fill(..) | ControlOp::Succession(_) => {
                 vec![(0, Output::Integer(timestamp.counter as i64))]
             }

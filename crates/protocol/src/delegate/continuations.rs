@@ -50,6 +50,8 @@ pub(super) struct Walker {
     pub walk: Walk,
     /// What the earlier chunks have found.
     pub walked: WalkResult,
+    /// The legs that shards have read ahead, by the cursors at which they begin.
+    pub ahead: skein_data::Map<u64, WalkResult>,
     /// `None` unless it has had its own snapshots taken.
     pub restart: Option<Restart>,
 }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use skein_data::{Answer, KeySource, Output, ShardId, Walk};
+use skein_data::{Answer, KeySource, Output, SHORTEST_LEG, ShardId, Walk, WalkResult, cursor_at};
 
 use super::continuations::{Requester, Restart, Walker};
 use super::{Delegate, Job};
@@ -20,8 +20,8 @@ impl Job {
         if leg.end < walk.end {
             self.parts[0].1 = Arc::new(leg.request().split(&cx.settings.slots).remove(0).1.into());
         }
-        self.requester =
-            Requester::Walker(Box::new(Walker { ticket, walk, walked: Default::default(), restart: None }));
+        let (walked, ahead) = Default::default();
+        self.requester = Requester::Walker(Box::new(Walker { ticket, walk, walked, ahead, restart: None }));
     }
 
     /// Notes that the attempt `id` has been answered, if that was to take a walk's snapshots.
@@ -47,30 +47,62 @@ fn snapshots(walk: &Walk, cx: &Context) -> Vec<(ShardId, u64)> {
     walk.shards(&cx.settings.slots).into_iter().map(|shard| (shard, sequence)).collect()
 }
 
+enum LegFailure {
+    /// More shards are closed than the walk's visible slots rest on.
+    OldShare,
+    /// A later read can settle the due keys of a store, but not those of a snapshot.
+    DueInSnapshot,
+}
+
+impl Walker {
+    /// Takes in the leg that was asked for, and goes on through those that have been read ahead.
+    fn take_legs(&mut self, outputs: Vec<(u32, Output)>) -> Result<(), LegFailure> {
+        let mut legs = outputs.into_iter().filter_map(|(slot, output)| match output {
+            Output::Walked(leg) => Some((cursor_at(slot as u16), *leg)),
+            _ => None,
+        });
+        let mut next = legs.next().map(|(_, leg)| leg);
+        self.ahead.extend(legs);
+        while let Some(mut leg) = next {
+            if self.walk.visible.is_some() && leg.closed_shards > self.walk.closed_shards {
+                return Err(LegFailure::OldShare);
+            }
+            if leg.source != KeySource::Store && self.walk.shows_any(&std::mem::take(&mut leg.due)) {
+                return Err(LegFailure::DueInSnapshot);
+            }
+            leg.next = self.walk.visible_from(leg.next);
+            self.walk.cursor = leg.next;
+            self.walked.extend(leg);
+            next = self.next_ahead();
+        }
+        Ok(())
+    }
+
+    /// The next leg, if it has been read already and its shard might have sent as much now.
+    fn next_ahead(&mut self) -> Option<WalkResult> {
+        let leg = self.ahead.remove(&self.walk.cursor).filter(|_| self.walked.due.is_empty())?;
+        let room = self.walk.after(&self.walked)?.names_wanted.map(|wanted| wanted.max(SHORTEST_LEG));
+        room.is_none_or(|room| leg.count + leg.due.len() as u64 <= room.into()).then_some(leg)
+    }
+}
+
 impl Delegate {
     #[cold]
-    pub(super) fn walk_on(&mut self, job: Job, mut outputs: Vec<(u32, Output)>, cx: &mut Context) {
+    pub(super) fn walk_on(&mut self, job: Job, outputs: Vec<(u32, Output)>, cx: &mut Context) {
         let Requester::Walker(mut walker) = job.requester else { unreachable!("only a walker walks on") };
-        match outputs.pop_if(|(_, output)| matches!(output, Output::Walked(_))) {
-            Some((_, Output::Walked(mut chunk))) => {
-                if walker.walk.visible.is_some() && chunk.closed_shards > walker.walk.closed_shards {
-                    return self.reply(
-                        Job { requester: Requester::Walker(walker), ..job },
-                        Err(Refusal::Recovering),
-                        cx,
-                    );
-                }
-                // A later read can settle the due keys of a store, but not those of a snapshot.
-                if chunk.source != KeySource::Store && walker.walk.shows_any(&std::mem::take(&mut chunk.due))
-                {
-                    return self.restart_walk(Job { requester: Requester::Walker(walker), ..job }, cx);
-                }
-                chunk.next = walker.walk.visible_from(chunk.next);
-                self.leave_snapshots(&walker.walk, chunk.next, cx);
-                walker.walk.cursor = chunk.next;
-                walker.walked.extend(*chunk);
+        if let Some((_, Output::Walked(_))) = outputs.first() {
+            let before = walker.walk.clone();
+            let taken = walker.take_legs(outputs);
+            self.leave_snapshots(&before, walker.walk.cursor, cx);
+            if let Err(failure) = taken {
+                let job = Job { requester: Requester::Walker(walker), ..job };
+                return match failure {
+                    LegFailure::OldShare => self.reply(job, Err(Refusal::Recovering), cx),
+                    LegFailure::DueInSnapshot => self.restart_walk(job, cx),
+                };
             }
-            _ => walker.walked.settle_due(&walker.walk, outputs),
+        } else {
+            walker.walked.settle_due(&walker.walk, outputs);
         }
         if let KeySource::Snapshot(sequence) = walker.walk.source {
             self.snapshots_to_renew.insert(sequence, walker.walk.clone());
@@ -109,6 +141,7 @@ impl Delegate {
         restart.count += 1;
         let request = Prepared::new(restart.walk.clone().request(), &cx.settings.slots);
         (walker.walk, walker.walked) = (restart.walk.clone(), Default::default());
+        walker.ahead.clear();
         walker.restart = Some(restart);
         let next = Job::new(job.requester, request, cx);
         self.resume(Job { footprint: job.footprint, not_before_us, ..next });

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use skein_data::{Control, ControlOp, Handover, MapChanges, Timestamp, Verdict};
+use skein_data::{Control, Handover, MapChanges, Timestamp, Verdict};
 use skein_multicast::Phase;
 
 use super::{Env, Open, OpenTxns, Scheduler, Slots};
@@ -57,10 +57,8 @@ impl Scheduler {
 impl Slots {
     /// The slots, if this is a flip of the shard's move.
     fn flipped(&self, open: &Open) -> Option<Handover> {
-        let Control { handover, action: ControlOp::Flip { id, .. } } = open.part.control()? else {
-            return None;
-        };
-        self.ownership.state().moving.filter(|moving| moving.id == *id).map(|_| *handover)
+        let Control { handover, action } = open.part.control()?;
+        self.ownership.state().moving.filter(|moving| Some(moving.id) == action.flipped()).map(|_| *handover)
     }
 
     /// When the slots are known to have gone to the target, if this is an undecided flip of the shard's move that can have had that timestamp.

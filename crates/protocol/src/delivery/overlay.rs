@@ -279,15 +279,17 @@ impl Overlay {
         }
     }
 
-    /// Forgets what it knows of these slots. Their rows have been written straight to the store, which has applied the last in `index`.
-    pub fn reload(&mut self, slots: RangeInclusive<u16>, index: Index) {
+    /// Forgets what it knows of these runs of slots, which are in order. Their rows have been written straight to the store, which has applied the last in `index`.
+    pub fn reload(&mut self, runs: &[RangeInclusive<u16>], index: Index) {
         self.complete_after = self.complete_after.max(index);
         self.flushed.retain(|(_, flushed)| *flushed > index);
         self.reloads += 1;
         // The record of the last flush may have come along, unless the overlay has a write that the store lacks.
         let flush = (self.last_written() <= index).then(|| Key::all().deletion());
-        let has_come =
-            |key: &Key| key.moves_with().map_or(Some(key) == flush.as_ref(), |slot| slots.contains(&slot));
+        let is_in_runs = |slot| {
+            runs.get(runs.partition_point(|run| *run.end() < slot)).is_some_and(|run| run.contains(&slot))
+        };
+        let has_come = |key: &Key| key.moves_with().map_or(Some(key) == flush.as_ref(), is_in_runs);
         for row in self.rows.iter_mut().filter(|row| has_come(&row.key)) {
             row.record = OnceCell::new();
         }

@@ -58,7 +58,7 @@ struct Changed {
     /// The cost of a control's rows.
     bytes: u64,
     /// The slots that the shard has gained, and the time before which their tokens may have been forgotten.
-    arrived: Option<RangeInclusive<u16>>,
+    arrived: Vec<RangeInclusive<u16>>,
     token_floor_ms: u64,
 }
 
@@ -186,7 +186,9 @@ impl Slots {
         let needs_rows = |control: &Control| match &control.action {
             ControlOp::Load { rows, .. } => rows.is_empty(),
             ControlOp::Restore { next, .. } => !next.is_closed(),
-            ControlOp::Flip { .. } | ControlOp::Adopt(_) => control.handover.to == cx.me.shard,
+            ControlOp::Flip { .. } | ControlOp::FlipRuns { .. } | ControlOp::Adopt(_) => {
+                control.handover.to == cx.me.shard
+            }
             _ => false,
         };
         let waits = bypassed > applied && part.control().is_some_and(needs_rows);
@@ -250,7 +252,7 @@ impl Slots {
             Changed { bytes: control.rows().map_or(0, |rows| rows.cost().bytes), ..Changed::default() };
         self.ownership.apply(control, timestamp);
         match control.action {
-            ControlOp::Begin if !is_target => {
+            ControlOp::Begin | ControlOp::BeginRuns(_) if !is_target => {
                 cx.mark(Mark::MoveBegan);
                 self.last_begun = timestamp.counter;
                 self.changes = Some(Changes::new(control.handover.slots(), index));
@@ -258,13 +260,15 @@ impl Slots {
             ControlOp::LastFlush(..) => self.bypassed = index,
             ControlOp::Seal(_) => cx.mark(Mark::SlotsSealed),
             ControlOp::Cancel(..) => cx.mark(Mark::MoveCancelled),
-            ControlOp::Flip { token_floor_ms, .. } if is_target => {
+            ControlOp::Flip { token_floor_ms, .. } | ControlOp::FlipRuns { token_floor_ms, .. }
+                if is_target =>
+            {
                 cx.mark(Mark::SlotsArrived);
-                (changed.token_floor_ms, changed.arrived) = (token_floor_ms, Some(control.handover.slots()));
+                (changed.token_floor_ms, changed.arrived) = (token_floor_ms, control.runs());
             }
-            ControlOp::Adopt(_) if is_target => changed.arrived = Some(control.handover.slots()),
+            ControlOp::Adopt(_) if is_target => changed.arrived = control.runs(),
             ControlOp::Restore { next: RestoreStage::Restored(_), token_floor_ms: floor_ms, .. } => {
-                (changed.token_floor_ms, changed.arrived) = (floor_ms, Some(0..=skein_data::SLOTS - 1));
+                (changed.token_floor_ms, changed.arrived) = (floor_ms, control.runs());
             }
             _ if control.rows().is_some_and(|rows| !rows.is_empty()) => self.bypassed = index,
             _ => {}
@@ -369,10 +373,11 @@ impl Scheduler {
         let part = self.open.get(&id).map(|open| &**open.part);
         let changed = self.slots.on_delivered(part, decision, writes, self.leader.clock(), env);
         self.timekeeper.raise_floor(changed.token_floor_ms);
-        if let Some(slots) = changed.arrived {
+        if let Some((first, last)) = changed.arrived.first().zip(changed.arrived.last()) {
+            let slots = *first.start()..=*last.end();
             self.awaited.on_arrived(&slots, env.cx);
             self.key_watches.clear();
-            self.overlay.reload(slots, self.slots.bypassed);
+            self.overlay.reload(&changed.arrived, self.slots.bypassed);
         }
         changed.bytes
     }

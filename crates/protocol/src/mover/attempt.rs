@@ -8,7 +8,9 @@
 //! clocks' drift, to each deadline. So no key ends early. The flip waits until the target has passed the shifted time of the seal, so
 //! no lifetime grows.
 
-use skein_data::{Answer, Control, ControlOp, Export, Handover, Key, MoveId, Output, Rejection, Rows};
+use std::ops::RangeInclusive;
+
+use skein_data::{Answer, Control, ControlOp, Export, Handover, Key, Level, MoveId, Output, Rejection, Rows};
 use skein_format::DRIFT;
 
 use super::loads::{Loads, is_passing};
@@ -145,7 +147,8 @@ impl Attempt {
         }
         let slots = &tools.scheduler.slots;
         if self.id == 0 && self.awaited.is_none() && slots.ownership.state().moving.is_none() {
-            self.send(ControlOp::Begin, tools);
+            let begin = self.scattered_runs(tools).map_or(ControlOp::Begin, ControlOp::BeginRuns);
+            self.send(begin, tools);
         } else if self.id > 0 && slots.last_begun >= self.id {
             if slots.last_begun > self.id || slots.changes.is_none() {
                 return Err(MoveError::Cancelled);
@@ -153,6 +156,12 @@ impl Attempt {
             self.follow(tools)?;
         }
         Ok(None)
+    }
+
+    /// The slots that move, if others lie between them.
+    fn scattered_runs(&self, tools: &Tools) -> Option<Vec<RangeInclusive<u16>>> {
+        let runs = tools.scheduler.slots.ownership.own_runs(self.handover.slots());
+        (runs != [self.handover.slots()] && tools.env.cx.settings.level >= Level::DATABASES).then_some(runs)
     }
 
     fn on_answer(&mut self, answer: Answer) -> Result<(), MoveError> {
@@ -349,7 +358,11 @@ impl Attempt {
             let not_before_ms =
                 if self.has_deadlines { sealed_ms.saturating_add_signed(self.shift_ms) } else { 0 };
             let (id, chunks) = (self.id, self.loads.confirmed);
-            self.send(ControlOp::Flip { id, chunks, not_before_ms, token_floor_ms }, tools);
+            let flip = match self.scattered_runs(tools) {
+                Some(runs) => ControlOp::FlipRuns { id, chunks, not_before_ms, token_floor_ms, runs },
+                None => ControlOp::Flip { id, chunks, not_before_ms, token_floor_ms },
+            };
+            self.send(flip, tools);
         }
         false
     }

@@ -135,9 +135,12 @@ impl Mover {
         if self.attempt.is_some() || ownership.state().moving.is_some() {
             return Err(MoveError::Busy);
         }
-        if !ownership.owns(slots) {
+        let may_have_gaps = cx.settings.level >= skein_data::Level::DATABASES;
+        if !ownership.owns(if may_have_gaps { order.first..=order.first } else { slots.clone() }) {
             return Err(MoveError::NotOwner);
         }
+        let runs = ownership.own_runs(slots);
+        let order = MoveOrder { last: runs.last().map_or(order.last, |run| *run.end()), ..order };
         let margin_ms = self.margin.filter(|&(first, _)| first == order.first).map_or(0, |(_, ms)| ms);
         self.attempt = Some(Attempt::new(order, margin_ms, cx));
         Ok(())

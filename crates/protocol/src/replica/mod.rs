@@ -7,6 +7,7 @@ mod slots;
 mod succession;
 mod suspension;
 mod turn;
+mod walks;
 mod warming;
 mod wiring;
 mod witnesses;
@@ -14,7 +15,7 @@ mod witnesses;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use skein_data::{Due, Output, ShardId, ShardState, Verdict, View, WalkResult};
+use skein_data::{Due, ShardId, ShardState, View};
 
 pub use self::input::{Command, Input};
 pub use self::turn::{Readings, TurnEnd, take_turn};
@@ -30,8 +31,8 @@ use crate::mover::Mover;
 use crate::routing::{Directory, Gossip};
 use crate::time::Stopwatch;
 use crate::waiters::Waiters;
-use crate::{Checkpoint, Effect, Index, Mark, Message, NodeId, Now, Request, Role, Settings};
-use crate::{Inspection, Origin, Pending, Replicas, ScanChunk, Status, Stored, Stuck, TimeReading, Waiting};
+use crate::{Checkpoint, Effect, Index, Mark, NodeId, Now, Request, Role, Settings};
+use crate::{Inspection, Origin, Pending, Replicas, Status, Stored, Stuck, TimeReading, Waiting};
 
 /// One replica of one shard, which is also the delegate of its own clients.
 ///
@@ -166,22 +167,6 @@ impl Replica {
         if let Some(scheduler) = &mut self.scheduler {
             scheduler.fetcher().on_fetched(fetched, &mut self.cx);
         }
-    }
-
-    /// An [`Effect::Walk`] has found this.
-    pub fn handle_walked(&mut self, chunk: &ScanChunk, mut walked: WalkResult) {
-        if self.may_have_dropped(chunk) {
-            return;
-        }
-        let deadlines_ms = std::mem::take(&mut walked.deadlines_ms);
-        self.scheduler
-            .iter_mut()
-            .for_each(|it| it.watch_deadlines(chunk.walk.database, &walked, &deadlines_ms, &mut self.cx));
-        let closing = self.scheduler.as_ref().map_or(u16::MAX, |it| it.slots.closed_shards(it.queues()));
-        let walked = WalkResult { closed_shards: closing.max(self.slot_map().roster().closed()), ..walked };
-        let id = chunk.id;
-        let verdict = Verdict::Yes(vec![(0, Output::Walked(Box::new(walked)))]);
-        self.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), &mut self.cx);
     }
 
     /// Asks for more of the committed log, although the store is stuck. It can work out a peer's patch from that.

@@ -3,11 +3,11 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use skein_data::{Exported, RosterChange, ShardState, SlotMap, SlotRange, Walk};
+use skein_data::{Exported, RosterChange, ShardState, SlotMap, SlotRange};
 use skein_format::Entry;
 
 use super::Replica;
-use crate::{MoveError, MoveOrder, NodeId, Routing, ScanChunk};
+use crate::{MoveError, MoveOrder, NodeId, Routing};
 
 impl Replica {
     /// The owners of the slots, as far as it has heard. It is a clone of the same map for as long as there is no news.
@@ -63,12 +63,5 @@ impl Replica {
             self.cx.learn_map(&self.shard_state.roster, &self.shard_state.moved);
             self.group.apply_claims(&self.shard_state.succession, &self.cx);
         }
-    }
-
-    /// Whether the chunk's slots may have left since it began, and their rows been deleted. Its delegate then asks again.
-    pub(super) fn may_have_dropped(&self, chunk: &ScanChunk) -> bool {
-        let ranges = self.slot_map().ranges_in(Walk { end: chunk.end, ..chunk.walk.clone() }.slots());
-        chunk.snapshot.is_none()
-            && (self.group.awaits_snapshot() || ranges.iter().any(|range| range.epoch > chunk.epoch))
     }
 }

@@ -27,6 +27,9 @@ const MAX_NAME_BYTES: usize = 1 << 20;
 const MAX_DUE: usize = 512;
 const MAX_DUE_BYTES: usize = 1 << 20;
 
+/// A batch seeks its beginning rather than pass more rows than this.
+const MAX_SKIPPED_ROWS: usize = FEWEST_ROWS / 2;
+
 /// The names, types and deadlines of a store's keys. It keeps the files that it needs from being deleted.
 pub struct KeySnapshot(SectionView);
 
@@ -38,6 +41,8 @@ struct SectionView {
     written: Mutex<(SortedRows, Option<Vec<u8>>)>,
     hiding: Hiding,
     runs: Vec<Run>,
+    /// Where the last batch has ended, and its cursor. A seek reads a dozen blocks of each run, which is far more than a small range has.
+    parked: Mutex<Option<(SortPrefix, MergingCursor)>>,
 }
 
 impl KeySnapshot {
@@ -121,6 +126,7 @@ impl Reader {
             section,
             written: Mutex::new((sorted, Some(unsorted))),
             hiding,
+            parked: Mutex::new(None),
             runs: self.store.versions.manifest().runs(section).to_vec(),
         }
     }
@@ -213,6 +219,19 @@ impl SectionView {
         sorted.clone()
     }
 
+    fn cursor_at(&self, from: SortPrefix) -> Result<MergingCursor, Error> {
+        let parked = self.parked.lock().take();
+        if let Some((_, mut cursor)) = parked.filter(|(end, _)| *end <= from) {
+            for _ in 0..MAX_SKIPPED_ROWS {
+                if cursor.row().is_none_or(|row| row.prefix >= from) {
+                    return Ok(cursor);
+                }
+                cursor.advance()?;
+            }
+        }
+        MergingCursor::new(self.runs.clone(), self.section, from)
+    }
+
     /// Calls `visit` with the names, and at least the headers of the records, from one sort prefix toward another, for about `rows` rows or until it says
     /// that it has had enough. Returns the first sort prefix that was not reached.
     fn scan_batch(
@@ -221,8 +240,7 @@ impl SectionView {
         rows: usize,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, Error>,
     ) -> Result<SortPrefix, Error> {
-        let (sorted, mut disk) =
-            (self.sorted_rows(), MergingCursor::new(self.runs.clone(), self.section, from)?);
+        let (sorted, mut disk) = (self.sorted_rows(), self.cursor_at(from)?);
         let mut memtable = sorted.from(from).peekable();
         let (mut seen_rows, mut seen_bytes) = (0, 0);
         loop {
@@ -230,6 +248,7 @@ impl SectionView {
             let (in_memory, key_of) = (memtable.peek().copied(), |row: &(SortPrefix, _, _)| (row.0, row.1));
             let first = in_memory.into_iter().chain(on_disk).min_by_key(key_of);
             let Some(row @ (prefix, name, value)) = first.filter(|(prefix, ..)| *prefix < end) else {
+                *self.parked.lock() = Some((end, disk));
                 return Ok(end);
             };
             let is_at = |other: Option<_>| other.is_some_and(|other| key_of(&other) == key_of(&row));

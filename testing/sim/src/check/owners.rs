@@ -1,6 +1,8 @@
 //! Which shards may have served a key to a request. This follows the flips alone, and shares no code with the product's ownership.
 
-use skein_data::{Answer, Control, ControlOp, Handover, InSlot, Key, ShardId, SlotMap, Timestamp};
+use std::ops::RangeInclusive;
+
+use skein_data::{Answer, Control, InSlot, Key, ShardId, SlotMap, Timestamp};
 use skein_protocol::{Delivery, Ticket, TxnId};
 
 #[derive(Default)]
@@ -10,15 +12,16 @@ pub(crate) struct Owners {
 
 struct Flip {
     id: TxnId,
-    handover: Handover,
+    runs: Vec<RangeInclusive<u16>>,
+    to: ShardId,
     /// The first request that was asked after its first delivery, and its timestamp if it committed.
     end: Option<(Ticket, Option<Timestamp>)>,
 }
 
 impl Owners {
     pub fn on_controlling(&mut self, id: TxnId, control: &Control) {
-        if matches!(control.action, ControlOp::Flip { .. }) {
-            self.flips.push(Flip { id, handover: control.handover, end: None });
+        if control.action.flipped().is_some() {
+            self.flips.push(Flip { id, runs: control.runs(), to: control.handover.to, end: None });
         }
     }
 
@@ -32,13 +35,11 @@ impl Owners {
     /// The key's owner when `ticket` was asked, and the targets of the flips that had not ended by then.
     pub fn since(&self, ticket: Ticket, key: &Key, founding: &SlotMap) -> Vec<ShardId> {
         let (mut latest, mut owners) = ((None, founding.shard_of(key)), Vec::new());
-        for flip in self.flips.iter().filter(|flip| flip.handover.slots().contains(&key.slot())) {
+        for flip in self.flips.iter().filter(|flip| flip.runs.iter().any(|run| run.contains(&key.slot()))) {
             match flip.end {
                 Some((_, None)) => {}
-                Some((next, timestamp)) if next <= ticket => {
-                    latest = latest.max((timestamp, flip.handover.to))
-                }
-                _ => owners.push(flip.handover.to),
+                Some((next, timestamp)) if next <= ticket => latest = latest.max((timestamp, flip.to)),
+                _ => owners.push(flip.to),
             }
         }
         owners.push(latest.1);

@@ -1,7 +1,7 @@
 //! Moving slots, beside whatever else a seed does.
 
 use skein_data::limits::MAX_COST_BYTES;
-use skein_data::{InSlot, ShardId, SlotMap};
+use skein_data::{InSlot, SLOTS, ShardId, SlotMap};
 use skein_protocol::{Mark, MoveOrder, NodeId, Settings};
 
 use super::sequences::Reaction;
@@ -95,7 +95,7 @@ impl Nemesis {
         );
         let slot = rng.pick(if own.is_empty() { &used } else { &own });
         let (run, from) = map.runs().find(|(run, _)| run.contains(&slot)).expect("every slot has an owner");
-        let (first, last) = (rng.pick(&[slot, *run.start()]), rng.pick(&[slot, *run.end()]));
+        let (first, last) = (rng.pick(&[slot, *run.start()]), rng.pick(&[slot, *run.end(), SLOTS - 1]));
         let to = (from + 1 + rng.index(usize::from(shards) - 1) as ShardId) % shards;
         let bytes_per_s = rng.pick(&[u64::MAX, u64::MAX, 100_000_000 / self.tick_us]);
         match world.leader(from).zip(world.leader(to)) {

@@ -311,15 +311,15 @@ impl World {
                 let later = data.due(now_ms).into_iter().filter(|due| Some(due) > after.as_ref());
                 replica.handle_due(later.take(most).collect(), has_deadlines);
             }
-            Input::Walk(chunk @ ScanChunk { end, now_ms, snapshot: None, .. }) => {
-                replica.handle_walked(&chunk, process.store.data.walk(&chunk.walk, end, now_ms));
+            Input::Walk(chunk @ ScanChunk { snapshot: None, .. }) => {
+                replica.handle_walked(&chunk, read_chunk(&chunk, &process.store.data))
             }
-            Input::Walk(chunk @ ScanChunk { end, now_ms, snapshot: Some((taker, gone_ms)), .. }) => {
+            Input::Walk(chunk @ ScanChunk { snapshot: Some((taker, gone_ms)), .. }) => {
                 if let Some(Some(data)) = process.key_snapshots.get_mut(&taker) {
                     data.retain(|_, record| {
                         record.deadline_ms.is_none_or(|deadline_ms| deadline_ms > gone_ms)
                     });
-                    replica.handle_walked(&chunk, data.walk(&chunk.walk, end, now_ms));
+                    replica.handle_walked(&chunk, read_chunk(&chunk, data));
                 }
             }
             Input::Mark => {
@@ -340,6 +340,11 @@ impl World {
             }
         }
     }
+}
+
+fn read_chunk(chunk: &ScanChunk, data: &skein_data::Records) -> Vec<(u16, skein_data::WalkResult)> {
+    let Ok(legs) = chunk.read::<std::convert::Infallible>(|walk, end| Ok(data.walk(walk, end, chunk.now_ms)));
+    legs
 }
 
 fn is_report(effect: &Effect) -> bool {

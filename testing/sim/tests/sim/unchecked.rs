@@ -255,7 +255,10 @@ impl UncheckedCluster {
                     replica.handle_exported(number, saved.export(&export));
                 }
                 Effect::Walk(chunk) if chunk.snapshot.is_none() => {
-                    replica.handle_walked(&chunk, store.walk(&chunk.walk, chunk.end, chunk.now_ms))
+                    let Ok(legs) = chunk.read::<std::convert::Infallible>(|walk, end| {
+                        Ok(store.walk(walk, end, chunk.now_ms))
+                    });
+                    replica.handle_walked(&chunk, legs)
                 }
                 Effect::Reply(ticket, reply) => _ = self.replies.insert(ticket, reply.ok()),
                 Effect::Report(event) => events.push(event),

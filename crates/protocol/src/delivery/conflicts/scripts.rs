@@ -29,7 +29,8 @@ impl Conflicts {
         cx: &mut Context,
     ) -> bool {
         self.locks[id].is_script = false;
-        let would_wait = self.delivered_scripts > 0 && self.find_blocker(id, timestamp, data, cx).is_some();
+        let would_wait =
+            self.delivered_scripts > 0 && self.blocker_of(&self.locks[id], id, timestamp, data, cx).is_some();
         self.locks[id].is_script = true;
         would_wait
     }

@@ -1,8 +1,8 @@
 //! What the store finds without being given its keys: walks, the expiry index, and pages that nobody needs.
 
 use skein_data::{
-    Deadline, ExpiryOp, HashOp, Op, Part, SLOTS, Timestamp, TokenWindow, Walk, WalkResult, apply_alone,
-    cursor_at,
+    Database, Deadline, ExpiryOp, HashOp, Op, Part, SLOTS, Timestamp, TokenWindow, Walk, WalkResult,
+    apply_alone, cursor_at,
 };
 
 use super::*;
@@ -35,6 +35,23 @@ impl Rig {
     pub(super) fn fill_hash(&mut self, name: &str, fields: usize) {
         self.run(name, (0..fields).map(|n| HashOp::Set(n.to_string().into(), vec![7; 100].into()).into()));
         self.checkpoint(0);
+    }
+}
+
+#[test]
+fn one_snapshot_serves_ranges_in_any_order_and_across_any_gap() {
+    let mut rig = Rig::new(0);
+    for run in 0..3 {
+        (run..600).step_by(3).for_each(|n| rig.run(&n.to_string(), [Op::Set("x".into())].into_iter()));
+        rig.checkpoint(0);
+    }
+    let keys = rig.reader.key_snapshot(Database::ZERO);
+    // The gaps have no keys, a few and many, and some ranges lie behind or overlap the last.
+    for first in [0, 200, 400, 650, 900, 5_000, 4_900, 100, 100, 16_000] {
+        let (walk, end) = (Walk { cursor: cursor_at(first), ..Walk::all(Some(500)) }, cursor_at(first + 200));
+        let mut walked = keys.walk(&walk, end, 0, None).unwrap();
+        walked.sort_keys();
+        assert_eq!(walked, rig.model.walk(&walk, end, 0), "from slot {first}");
     }
 }
 

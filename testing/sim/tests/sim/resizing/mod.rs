@@ -1,5 +1,6 @@
 //! Adding and removing shards.
 
+mod fragments;
 mod rivals;
 
 use skein_data::{
