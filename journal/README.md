@@ -162,6 +162,7 @@ A few words come up everywhere:
 - [How the client follows a failover](client-failover.md)
 - [A proven age for every command](stamps.md)
 - [A write is judged by its connection's progress, not by its age](progress-not-age.md)
+- [On databases 1 to 15, requests wait and are not refused](waiting-in-outages.md)
 - [Proving that stock clients book exactly once](stock-clients.md)
 - [Scripts](scripts.md)
 - [Contended scripts: deciders and turns](contended-scripts.md)

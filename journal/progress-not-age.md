@@ -22,7 +22,7 @@ A client that closes resets the next reply, one that is cut off acknowledges non
 | Renew all but connections that begin with a PROXY header, as in 0.2.0 | The shipped HAProxy config sent that header, so the recommended setup kept the refusals. |
 | No bound at all, as in Redis | Any node takes writes. So a paused node could wake, and overwrite what its client has since written elsewhere. |
 | Renew a load that outgrows the read-ahead only while its input keeps flowing at some rate | On paper only. It would stop a half close that hides behind 32 MiB. But a proof needs megabytes a second, so large, slow loads would be refused again. |
-| **Renew all, and have the proxy pass a loss on** | None of the three workloads had a refusal, direct or through HAProxy. |
+| **Renew all, and have the proxy pass a loss on** | None of the three workloads had a refusal. Nor had loads with TLS of 2 million values of 1 byte, or 300 of 1 MB. |
 
 `behind_proxy = true` keeps 0.3.0's rule, for all connections, whatever their names. The PROXY header is still accepted, and means nothing.
 
@@ -33,7 +33,8 @@ Two clients send the packets of a live one, [so no node can tell](stamps.md#what
 - A proxy that has lost its client and keeps the connection.
 - A client that acts as such a proxy itself: it half closes, keeps taking replies, and its close is lost or waits behind more input than the node reads ahead.
 
-HAProxy's `tcp-ut 2s` removes the first. It also resets a client whose receive window stays shut for 2 s: one that left 20 MB of replies unread for 7 s was dropped.
+HAProxy's `tcp-ut 2s` removes the first. It also resets a client whose receive window stays shut for 2 s. One that left 1 MB of replies unread for 4 s was dropped, and one that left 20 MB for 1 s was not.
+A prototype had loaded 1.5 million keys through it by one pipeline of redis-py. On a busier machine that was reset, while 100,000 passed.
 The shipped config has it anyway, because that client gets an error, where a late write is silent.
 
 ## Deleting the code that raced the 2 s

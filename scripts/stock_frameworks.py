@@ -1,4 +1,5 @@
-"""Checks of job queues, socket.io and Redisson's lock, all unmodified, through the death of a leader. `stock-clients` runs them.
+"""Checks of job queues, socket.io and Redisson's lock, all unmodified, through the death of a leader. The queues that use
+database 1 also go through an outage of its shard. `stock-clients` runs them.
 
 The programs in frameworks/ run for ever, and print a line for each thing that happens. Those of the queues take the queue's name:
 
@@ -23,6 +24,9 @@ from stock_checks import PYTHON, ROOT, Failure, expect
 
 FOLDER = ROOT / "scripts/frameworks"
 PROGRESS = 20
+OUTAGE_S = 8
+# That of database 1.
+QUEUE_SLOT = 8704
 Command = Sequence[str | Path]
 
 
@@ -31,26 +35,25 @@ class Queue:
     runtime: str | Path
     add: Command
     work: Command
-    # What comes before the queue's name in the key that its workers wait at.
-    prefix: str = ""
+    database: int = 1
     survives_lost_replies: bool = False
 
 
 CELERY_WORKER = "-m celery -A python_jobs worker --concurrency 2 -Q"
 QUEUES = {
-    "bullmq": Queue("node", ["node", "bullmq.js", "add"], ["node", "bullmq.js", "work"], "{bull}:", True),
+    "bullmq": Queue("node", ["node", "bullmq.js", "add"], ["node", "bullmq.js", "work"], 1, True),
     "celery": Queue(PYTHON, [PYTHON, "python_jobs.py", "celery"], [PYTHON, *CELERY_WORKER.split()]),
-    "consumer-group": Queue(PYTHON, [PYTHON, "stream_jobs.py", "add"], [PYTHON, "stream_jobs.py", "work"], "", True),
-    "rq": Queue(PYTHON, [PYTHON, "python_jobs.py", "rq"], [PYTHON, "-m", "rq.cli", "worker"], "rq:queue:"),
-    "sidekiq": Queue("ruby", ["ruby", "sidekiq_jobs.rb"], ["sidekiq", "-r", "./sidekiq_jobs.rb", "-q"], "queue:"),
+    "consumer-group": Queue(PYTHON, [PYTHON, "stream_jobs.py", "add"], [PYTHON, "stream_jobs.py", "work"], 0, True),
+    "rq": Queue(PYTHON, [PYTHON, "python_jobs.py", "rq"], [PYTHON, "-m", "rq.cli", "worker"]),
+    "sidekiq": Queue("ruby", ["ruby", "sidekiq_jobs.rb"], ["sidekiq", "-r", "./sidekiq_jobs.rb", "-q"]),
 }
 
 
 class Program:
     """One process, connected to one node."""
 
-    def __init__(self, command: Command, node: dict[str, str]) -> None:
-        urls = dict.fromkeys(["SKEIN_URL", "REDIS_URL", "RQ_REDIS_URL"], f"redis://{node['client']}")
+    def __init__(self, command: Command, node: dict[str, str], database: int) -> None:
+        urls = dict.fromkeys(["SKEIN_URL", "REDIS_URL", "RQ_REDIS_URL"], f"redis://{node['client']}/{database}")
         environment = os.environ | urls | {"PYTHONDONTWRITEBYTECODE": "1"}
         self.lines: list[str] = []
         self.process = subprocess.Popen(
@@ -79,16 +82,16 @@ class Program:
 class Stage(contextlib.ExitStack):
     """Programs around the leader of one key."""
 
-    def __init__(self, cluster: Any, key: str) -> None:
+    def __init__(self, cluster: Any, key: str, database: int = 0) -> None:
         super().__init__()
-        home, shards = cluster.shard_of(key), cluster.status()
-        self.cluster = cluster
+        home, shards = cluster.owner(QUEUE_SLOT) if database else cluster.shard_of(key), cluster.status()
+        self.cluster, self.database = cluster, database
         self.leader, *followers = sorted(shards[home]["nodes"], key=lambda node: node["role"] != "leader")
         self.survivors = [*followers, shards[home - 1]["nodes"][0]]
         self.programs: list[Program] = []
 
     def start(self, command: Command, node: dict[str, str]) -> Program:
-        self.programs.append(self.enter_context(contextlib.closing(Program(command, node))))
+        self.programs.append(self.enter_context(contextlib.closing(Program(command, node, self.database))))
         return self.programs[-1]
 
     def wait(self, missing: Callable[[], object]) -> None:
@@ -115,7 +118,7 @@ class Stage(contextlib.ExitStack):
 
 def runs_every_job_through_the_death_of_the_leader(cluster: Any, framework: str) -> None:
     queue, name = QUEUES[framework], uuid.uuid4().hex
-    with Stage(cluster, queue.prefix + name) as stage:
+    with Stage(cluster, name, queue.database) as stage:
         nodes = stage.survivors[1:] + [stage.leader] * queue.survives_lost_replies
         workers = [stage.start([*queue.work, name], node) for node in nodes]
         producer = stage.start([*queue.add, name], stage.survivors[0])
@@ -129,6 +132,31 @@ def runs_every_job_through_the_death_of_the_leader(cluster: Any, framework: str)
         stage.wait(lambda: set(producer.said("added")) - set(done()))
     if not queue.survives_lost_replies:
         expect("jobs that ran twice", len(done()) - len(set(done())), 0)
+
+
+def loses_no_job_in_an_outage(cluster: Any, framework: str) -> None:
+    """One worker's node is all that is left of the queue's shard. No program may exit, or be refused."""
+    queue, name = QUEUES[framework], uuid.uuid4().hex
+    with Stage(cluster, name, queue.database) as stage:
+        victims = [stage.leader, stage.survivors[0]]
+        workers = [stage.start([*queue.work, name], node) for node in stage.survivors[1:]]
+        producer = stage.start([*queue.add, name], stage.survivors[-1])
+
+        def counts() -> Iterator[int]:
+            return (len(worker.said("done")) for worker in workers)
+
+        stage.await_progress(counts)
+        try:
+            for node in victims:
+                cluster.fault("kill", node["id"])
+            time.sleep(OUTAGE_S)
+        finally:
+            for node in victims:
+                cluster.fault("restart", node["id"])
+        stage.await_progress(counts)
+        stage.programs.pop().close()
+        stage.wait(lambda: set(producer.said("added")) - {job for worker in workers for job in worker.said("done")})
+    expect("refusals", [line for it in [producer, *workers] for line in it.lines if "REFUSED" in line][:3], [])
 
 
 def broadcasts_through_the_death_of_the_leader(cluster: Any, _: str) -> None:
@@ -153,9 +181,13 @@ def has_one_holder_through_the_death_of_the_leader(cluster: Any, _: str) -> None
     expect("two holders at once", [pair for pair in itertools.pairwise(holds) if pair[1][0] < pair[0][1]][:3], [])
 
 
-# For each framework: its runtime, and its test.
-FRAMEWORKS: dict[str, tuple[str | Path, Callable[[Any, str], None]]] = {
-    **{name: (queue.runtime, runs_every_job_through_the_death_of_the_leader) for name, queue in QUEUES.items()},
-    "socket.io": ("node", broadcasts_through_the_death_of_the_leader),
-    "redisson": ("java", has_one_holder_through_the_death_of_the_leader),
+def tests_of(queue: Queue) -> list[Callable[[Any, str], None]]:
+    return [runs_every_job_through_the_death_of_the_leader, *[loses_no_job_in_an_outage] * bool(queue.database)]
+
+
+# For each framework: its runtime, and its tests.
+FRAMEWORKS: dict[str, tuple[str | Path, list[Callable[[Any, str], None]]]] = {
+    **{name: (queue.runtime, tests_of(queue)) for name, queue in QUEUES.items()},
+    "socket.io": ("node", [broadcasts_through_the_death_of_the_leader]),
+    "redisson": ("java", [has_one_holder_through_the_death_of_the_leader]),
 }

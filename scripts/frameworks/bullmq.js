@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Queue, Worker } from "bullmq";
 
 const [role, name] = process.argv.slice(2);
-const options = { connection: { url: process.env.SKEIN_URL }, prefix: "{bull}" };
+const options = { connection: { url: process.env.SKEIN_URL } };
 
 if (role === "work") {
   // A job whose reply was lost counts as stalled after these times, and runs again.

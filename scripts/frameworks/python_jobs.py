@@ -22,19 +22,16 @@ task = app.task(mail, name="mail")
 
 
 def add_for_ever(framework: str, name: str) -> None:
-    queue = rq.Queue(name, connection=redis.from_url(URL))
+    queue = rq.Queue(name, connection=redis.from_url(URL, socket_timeout=120))
     for number in itertools.count():
-        try:
-            # Its result comes by pub/sub in Celery, and by a stream in RQ.
-            if framework == "celery":
-                promise = task.apply_async([number], queue=name)
-                assert number > 0 or promise.get(timeout=120) == 0
-            else:
-                job = queue.enqueue(os.write, 1, f"done {number}\n".encode())
-                assert number > 0 or job.latest_result(timeout=120)
-            print("added", number, flush=True)
-        except (redis.RedisError, celery.exceptions.OperationalError) as error:
-            assert "REFUSED" in str(error), error
+        # Its result comes by pub/sub in Celery, and by a stream in RQ.
+        if framework == "celery":
+            promise = task.apply_async([number], queue=name)
+            assert number > 0 or promise.get(timeout=120) == 0
+        else:
+            job = queue.enqueue(os.write, 1, f"done {number}\n".encode())
+            assert number > 0 or job.latest_result(timeout=120)
+        print("added", number, flush=True)
         time.sleep(0.05)
 
 

@@ -2,6 +2,9 @@
 require "sidekiq"
 
 $stdout.sync = true
+Sidekiq.options[:poll_interval_average] = 0.2
+# As with Redis, the job in hand can be lost if an outage outlasts this.
+Sidekiq.redis = { network_timeout: 120 }
 
 class Mail
   include Sidekiq::Worker
@@ -14,9 +17,8 @@ end
 if $PROGRAM_NAME == __FILE__
   (0..).each do |number|
     sleep 0.02
-    Mail.set(queue: ARGV[0]).perform_async(number)
+    # A scheduled job is moved to its queue by two commands.
+    Mail.set(queue: ARGV[0]).perform_in(number.even? ? 0 : 0.1, number)
     puts "added #{number}"
-  rescue Redis::CommandError => error
-    raise unless error.message.include?("REFUSED")
   end
 end

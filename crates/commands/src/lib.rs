@@ -45,7 +45,7 @@ mod survey;
 mod table;
 
 pub use node::{Member, NodeInfo};
-pub use session::{Request, RequestId, Session, SlowScript};
+pub use session::{Patience, Request, RequestId, Session, SlowScript};
 pub use slow_log::{SLOW_US, SlowLog, SlowRequest};
 pub use subscribers::{Search, Subscribers};
 pub use survey::{ClientAction, ClientFilter, ClientRow, Figures, KeyCount, SessionRow, Survey};

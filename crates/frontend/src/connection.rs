@@ -77,6 +77,9 @@ pub(crate) struct Client<S> {
     pub polling: bool,
     pub flushing: bool,
     pub is_busy: bool,
+    /// It is listed among those that [wait patiently](Self::waits_patiently).
+    pub is_patient: bool,
+    is_probed: bool,
     /// When it last got `REFUSED`.
     pub refused_us: Option<u64>,
     /// Set once it is to be closed because the node is not ready. That happens as soon as it is idle.
@@ -112,6 +115,8 @@ impl<S: Socket> Client<S> {
             polling: false,
             flushing: false,
             is_busy: false,
+            is_patient: false,
+            is_probed: false,
             refused_us: None,
             close_by_us: None,
             tokenless: TokenlessWrites::default(),
@@ -192,6 +197,32 @@ impl<S: Socket> Client<S> {
             self.session.has_commands() || self.read_ahead.size_bytes() > 0 || self.socket.is_readable();
         let may_renew = has_more && !self.is_behind_proxy;
         self.stamps.on_reply(now_us, || may_renew.then(|| self.socket.progress())?);
+    }
+
+    /// When output was last written.
+    pub fn replied_us(&self) -> u64 {
+        self.stamps.replied_us
+    }
+
+    /// Whether it has commands that wait through faults. A blocked one needs no contact, since it gets a new stamp when it wakes.
+    pub fn waits_patiently(&self) -> bool {
+        let sleeps = || self.wait.as_ref().is_some_and(|wait| wait.request.is_some());
+        self.session.patience.applies()
+            && self.session.has_commands()
+            && (!sleeps() || self.session.has_queued_commands())
+    }
+
+    /// Turns keepalives on or off, and notes their answers. `now_us` must have been read before.
+    pub fn keep_in_contact(&mut self, is_on: bool, now_us: u64) {
+        if std::mem::replace(&mut self.is_probed, is_on) != is_on {
+            self.socket.set_probing(is_on);
+        }
+        if is_on
+            && !self.is_behind_proxy
+            && let Some(silent_us) = self.socket.silent_us()
+        {
+            self.stamps.on_contact(now_us.saturating_sub(silent_us));
+        }
     }
 
     pub fn row(&self, now_us: u64) -> ClientRow {

@@ -42,6 +42,9 @@ pub trait Host {
     /// Looks up each shard's leader. [`Clients::on_leaders_found`](crate::Clients::on_leaders_found) must follow.
     fn find_leaders(&mut self);
 
+    /// Has the replica [check all shards](skein_protocol::Command::CheckShards). [`Clients::on_failed`](crate::Clients::on_failed) may follow.
+    fn check_shards(&mut self);
+
     /// Starts a survey, with [`Clients::survey`](crate::Clients::survey) of each frontend if it is of connections.
     /// [`Clients::finish`](crate::Clients::finish) must follow.
     fn survey(&mut self, ticket: Ticket, survey: Survey);

@@ -2,7 +2,8 @@
 
 use std::sync::mpsc::Sender;
 
-use skein_data::{Answer, KeySource, Output, Walk};
+use skein_commands::{Request, RequestId};
+use skein_data::{Answer, KeySource, Op, Output, Step, Walk};
 
 /// Dropping it gives up the snapshots that the walk has yet to read. A shard has room for few.
 pub(crate) struct OpenWalk {
@@ -12,6 +13,24 @@ pub(crate) struct OpenWalk {
 }
 
 impl OpenWalk {
+    /// That of a request, if it is a walk. A later page goes on with the one in `walks`.
+    pub fn of(
+        id: RequestId,
+        request: &Request,
+        walks: &mut Vec<(RequestId, Box<Self>)>,
+        stopped: &Sender<Walk>,
+    ) -> Option<Box<Self>> {
+        let Request::Run(attempt) = request else { return None };
+        let [Step { op: Op::Walk(walk), .. }] = &attempt.transaction.steps[..] else { return None };
+        let walk = (**walk).clone();
+        let Some(at) = walks.iter().position(|(walker, _)| *walker == id) else {
+            return Some(Box::new(Self { walk, stopped: stopped.clone() }));
+        };
+        let (_, mut open) = walks.swap_remove(at);
+        open.walk = walk;
+        Some(open)
+    }
+
     pub fn advance(&mut self, answer: &Answer) {
         if let Answer::Committed(outputs) = answer
             && let [(_, Output::Walked(page))] = &outputs[..]

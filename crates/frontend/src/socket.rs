@@ -37,6 +37,12 @@ pub trait Socket {
     /// Asks the kernel, which takes system calls. `None` if it does not tell.
     fn progress(&self) -> Option<Progress>;
 
+    /// Has the kernel send a keepalive each second while the connection is silent, or only seldom again.
+    fn set_probing(&mut self, is_on: bool);
+
+    /// How long ago the client's kernel last sent input or an acknowledgment. `None` if the node's does not tell.
+    fn silent_us(&self) -> Option<u64>;
+
     /// The client's address and the node's, if it has any.
     fn addresses(&self) -> Option<(SocketAddr, SocketAddr)> {
         None

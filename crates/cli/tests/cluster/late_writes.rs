@@ -369,6 +369,45 @@ fn no_write_lands_behind_a_proxy_that_the_config_tells_of_with_tls() {
     no_write_lands_if_behind_proxy_is_set(true);
 }
 
+/// The shard of database 1 has no majority, for longer than a write could wait without keepalives.
+fn only_the_writes_of_clients_that_stay_outlast_an_outage(locked: bool) {
+    let cluster = start(1, locked);
+    let select = || {
+        let mut channel = connect(&cluster);
+        channel.write_all(b"SELECT 1\r\n").and_then(|()| channel.read_exact(&mut [0; 5])).unwrap();
+        channel
+    };
+    let (mut staying, leaving) =
+        (select(), Vec::from_iter(leavings(locked).into_iter().map(|how| (how, select()))));
+    assert_eq!(pipeline(select(), "SET first 1\r\n"), ["+OK"]);
+    let [_, followers @ ..] = cluster.replicas(1);
+    followers.iter().for_each(|id| cluster.fault(Fault::Pause, id));
+    // A read needs the majority too, so the writes behind it are not sent.
+    staying.write_all(b"EXISTS first\r\nUNWATCH\r\nINCR stays\r\n").unwrap();
+    let mut abandoned = Abandoned::new(&cluster);
+    for (how, channel) in leaving {
+        let input = "EXISTS first\r\nUNWATCH\r\nSET KEY old\r\n";
+        abandoned.add_then("waiting", channel, input, |_| sleep(Duration::from_millis(2_500)), how);
+    }
+    abandoned.await_closes();
+    sleep(GONE_FOR);
+    followers.iter().for_each(|id| cluster.fault(Fault::Resume, id));
+    let replies = Vec::from_iter(BufReader::new(staying).lines().take(3).map_while(Result::ok));
+    assert_eq!(replies, [":1", "+OK", ":1"]);
+    sleep(Duration::from_secs(1));
+    assert_eq!(pipeline(select(), &format!("EXISTS {}\r\n", abandoned.keys.join(" "))), [":0"]);
+}
+
+#[test]
+fn a_write_on_database_1_outlasts_an_outage_only_if_its_client_stays() {
+    only_the_writes_of_clients_that_stay_outlast_an_outage(false);
+}
+
+#[test]
+fn a_write_on_database_1_outlasts_an_outage_only_if_its_client_stays_with_tls() {
+    only_the_writes_of_clients_that_stay_outlast_an_outage(true);
+}
+
 #[test]
 fn an_idle_connection_and_a_slow_upload_are_not_refused() {
     let cluster = start(1, false);

@@ -7,6 +7,7 @@ mod group_look;
 mod overdue;
 mod pace;
 mod pages;
+mod patience;
 mod pipeline;
 mod probation;
 mod reading;
@@ -27,6 +28,7 @@ use skein_data::{Answer, AwaitedKey, Map, Output, ShardId};
 
 use self::counting::Counting;
 use self::pages::Pages;
+pub use self::patience::Patience;
 use self::pipeline::Pipeline;
 pub use self::scripts::SlowScript;
 use self::scripts::{Need, Scripts};
@@ -125,6 +127,8 @@ pub struct Session {
     async_bytes: usize,
     scripts: Scripts,
     pages: Pages,
+    /// Its requests that wait, and are not refused.
+    pub patience: Patience,
     /// How many of the `ASYNC` units wait for the slot map.
     async_topology_queries: usize,
     ids_issued: u64,
@@ -149,6 +153,7 @@ impl Session {
             async_bytes: 0,
             scripts: Scripts::default(),
             pages: Pages::default(),
+            patience: Patience::default(),
             async_topology_queries: 0,
             ids_issued: 0,
             output: Buffer::default(),
@@ -285,18 +290,34 @@ impl Session {
         node: &impl NodeInfo,
         budget_bytes: &mut isize,
     ) -> Option<(RequestId, Request)> {
-        if let Some(request) = self.pages.poll().or_else(|| self.poll_renewal(node)) {
+        if let Some(request) = self.pages.poll() {
+            self.patience.on_next_page(&request);
+            return Some(request);
+        }
+        if let Some(request) = self.poll_renewal(node) {
             return Some(request);
         }
         loop {
             match self.scripts.poll(node, budget_bytes) {
                 Some((id, Need::Request(request))) => return Some((id, request)),
                 Some((id, Need::Reply(answer))) => self.reply(id, &answer),
-                Some((_, Need::Split)) => {
+                Some((id, Need::Split)) => {
+                    self.patience.forget(id);
                     self.pipeline_request = None;
                     self.pipeline.split();
                 }
-                None => match self.next_counted_request(node, budget_bytes) {
+                None => match self.patience.take_due(budget_bytes).or_else(|| {
+                    let request = self.next_counted_request(node, budget_bytes)?;
+                    let has_token =
+                        || self.pipeline_request == Some(request.0) && self.pipeline.runs_a_token();
+                    let named = self.async_units.get(&request.0).and_then(|unit| unit.tag.database);
+                    self.patience.on_request(
+                        &request,
+                        named.unwrap_or(self.interpreter.database()),
+                        has_token,
+                    );
+                    Some(request)
+                }) {
                     None if *budget_bytes <= 0 => return None,
                     Some((id, Request::Run(Attempt { transaction, .. })))
                         if transaction.scripts().next().is_some() =>
@@ -414,6 +435,9 @@ impl Session {
         if id == RequestId::RENEWAL {
             return self.end_renewal(answer);
         }
+        if matches!(answer, Err(Error::Refused(_))) && self.patience.absorbs_refusal(id) {
+            return;
+        }
         if is_page(answer) || self.pages.total_bytes > 0 {
             let format = match self.async_units.get_mut(&id) {
                 Some(AsyncUnit { awaited: Awaited::Answer(format), .. }) => Some(format),
@@ -458,6 +482,7 @@ impl Session {
         if self.phase == Phase::Dropped {
             return;
         }
+        self.patience.forget(id);
         let unit = self.async_units.remove(&id);
         shrink_if_sparse(&mut self.async_units);
         match &unit {
@@ -479,7 +504,11 @@ impl Session {
     }
 
     fn pending_bytes(&self) -> usize {
-        self.async_bytes + self.pipeline.size_bytes() + self.scripts.fetched_bytes + self.pages.total_bytes
+        self.async_bytes
+            + self.pipeline.size_bytes()
+            + self.patience.size_bytes
+            + self.scripts.fetched_bytes
+            + self.pages.total_bytes
     }
 
     fn has_room(&self) -> bool {

@@ -39,11 +39,19 @@ pub(super) struct Started {
     /// How many entries were behind it.
     waiting: usize,
     refusal: Option<Error>,
+    /// It is refused where a request without a token would [wait](super::patience), so those are not charged.
+    spares_tokenless: bool,
 }
 
 impl Started {
     pub fn new(plan: &Plan, waiting: usize, node: &dyn NodeInfo) -> Self {
-        Self { shards: shards_of(plan, node.slot_map()), at_us: node.unix_us(), waiting, refusal: None }
+        Self {
+            shards: shards_of(plan, node.slot_map()),
+            at_us: node.unix_us(),
+            waiting,
+            refusal: None,
+            spares_tokenless: !plan.database.is_zero() && plan.transaction.token.is_some(),
+        }
     }
 
     pub fn on_answer(&mut self, answer: &Result<Answer, Error>) {
@@ -59,6 +67,9 @@ impl Started {
         }
         for (work, delay) in queue.take(self.waiting) {
             let Work::Run(plan, _) = work else { continue };
+            if self.spares_tokenless && plan.transaction.token.is_none() {
+                continue;
+            }
             let shards = shards_of(plan, node.slot_map());
             // A refusal does not say which shard caused it. An entry that may not need that one is charged half.
             delay.charged_us += match self.shards.iter().filter(|it| shards.binary_search(it).is_ok()).count()

@@ -125,6 +125,10 @@ impl Pipeline {
         running.filter_map(|entry| if let Work::Run(plan, _) = &entry.work { Some(&**plan) } else { None })
     }
 
+    pub fn runs_a_token(&self) -> bool {
+        self.running_plans().any(|plan| plan.transaction.token.is_some())
+    }
+
     /// The format of the reply that is awaited first.
     pub fn awaited_format(&mut self) -> Option<&mut ReplyFormat> {
         if let Work::Run(_, format) = &mut self.queue.front_mut()?.work { Some(format) } else { None }

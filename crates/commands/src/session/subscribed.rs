@@ -52,6 +52,9 @@ impl Session {
 
     /// Refuses one, and ends the connection, since the commands that follow were read as a subscriber's.
     pub fn refuse_listening(&mut self, id: RequestId, refusal: impl Display) {
+        if self.patience.absorbs_refusal(id) {
+            return;
+        }
         self.finish_request(id, |_, output, pipeline| {
             Writer { bytes: output.tail(), protocol: Protocol::Resp2 }
                 .error(&Error::Refused(refusal.to_string()));

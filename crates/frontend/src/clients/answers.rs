@@ -43,6 +43,17 @@ impl<H: Host> Clients<H> {
         {
             self.clients.remove(pending.client.0);
         }
+        if let Completion::Reply(Err(refusal)) = completion
+            && let Some(client) = self.find(pending.client)
+        {
+            if !pending.is_worth_resending(refusal, now_us) {
+                client.session.patience.forget(pending.request_id);
+            }
+            if pending.request_id != RequestId::RENEWAL && !client.session.patience.covers(pending.request_id)
+            {
+                client.refused_us = Some(now_us);
+            }
+        }
         if matches!(completion, Completion::Reply(Err(Refusal::Overloaded))) {
             self.on_overloaded(&pending, now_us);
         }
@@ -80,11 +91,6 @@ impl<H: Host> Clients<H> {
             Ok(_) => self.traffic.answered += 1,
             Err(_) => self.traffic.refused += 1,
         }
-        if reply.is_err()
-            && let Some(client) = self.find(id)
-        {
-            client.refused_us = Some(now_us);
-        }
         self.traffic.latency.record(wait_us);
         if wait_us > TIMEOUT_US && self.find(id).is_none_or(|client| client.input_ended) {
             self.impatient_until_us = now_us + TIMEOUT_MEMORY_US;
@@ -103,7 +109,9 @@ impl<H: Host> Clients<H> {
             Completion::Reply(reply) => {
                 match reply {
                     Err(Refusal::DiskFull(_)) => client.session.on_full_shard(request_id),
-                    Err(Refusal::Late) => client.session.on_late(request_id),
+                    Err(Refusal::Late) if !client.session.patience.covers(request_id) => {
+                        client.session.on_late(request_id)
+                    }
                     _ => {}
                 }
                 client.session.complete(request_id, reply);

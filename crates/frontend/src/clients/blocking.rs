@@ -30,6 +30,10 @@ impl Blocked {
         self.alarms.first().map_or(u64::MAX, |&(due_us, _)| due_us)
     }
 
+    pub fn first_overdue(&self, now_us: u64) -> Option<WaiterId> {
+        self.alarms.first().filter(|(due_us, _)| *due_us <= now_us).map(|&(_, waiter)| waiter)
+    }
+
     fn remove(&mut self, waiter: WaiterId) -> Option<usize> {
         let (key, until_us) = self.sleepers.remove(&waiter)?;
         self.alarms.remove(&(until_us, waiter));
@@ -44,12 +48,6 @@ impl<H: Host> Clients<H> {
         if let Some(wait) = self.find((key, waiter)).and_then(|client| client.wait.as_mut()) {
             wait.is_due = true;
             self.poll_soon(key);
-        }
-    }
-
-    pub(super) fn wake_overdue(&mut self, now_us: u64) {
-        while let Some(&(_, waiter)) = self.blocked.alarms.first().filter(|(due_us, _)| *due_us <= now_us) {
-            self.on_woken(waiter);
         }
     }
 

@@ -27,7 +27,7 @@ impl<H: Host> Clients<H> {
         if now_us >= self.evictor.due_us() {
             let all = self.clients.iter().map(|(key, client)| (key, client.activity)).collect();
             self.evictor.round(all, now_us).into_iter().for_each(|(key, reason)| self.evict(key, reason));
-            self.release_stuck_permits(now_us);
+            self.tickets.iter_mut().for_each(|(_, pending)| pending.release_permit_if_stuck(now_us));
             self.renew_watches(now_us);
             // The node may still be over its budget from an earlier turn.
             self.evict_largest();

@@ -22,6 +22,8 @@ impl<H: Host> Clients<H> {
         request.set_script_run(script_run);
         self.classify(ticket, &mut request, now_us);
         if self.take_up(ticket, &mut request, now_us).is_none() {
+            let Pending { client, request_id, .. } = self.tickets[ticket as usize];
+            self.find(client).into_iter().for_each(|client| client.session.patience.forget(request_id));
             self.reply(ticket, Err(Refusal::Late), now_us);
             return None;
         }
@@ -42,6 +44,8 @@ impl<H: Host> Clients<H> {
             request.mark_witnessed();
         }
         let client = self.clients.get(id.0).filter(|client| client.serial == id.1);
+        // A unit that is withdrawn cannot be sent again, since later ones may have taken effect.
+        let client = client.filter(|client| !client.session.patience.covers(request_id));
         request.mark_shared(|| client?.session.unit_starts(request_id));
         let Some(client) = self.find(id).filter(|client| client.session.requests() == 1) else { return };
         // A script's work is partly measured by the clock, so even one line of Lua can make its connection busy for a turn.
@@ -103,15 +107,16 @@ impl<H: Host> Clients<H> {
         self.failed_shards = shards;
     }
 
-    pub(super) fn release_stuck_permits(&mut self, now_us: u64) {
-        let stuck = self.tickets.iter_mut().filter(|(_, pending)| now_us > pending.arrived_us + PERMIT_US);
-        stuck.for_each(|(_, pending)| pending.permit = None);
-    }
-
     pub(super) fn renew_watches(&mut self, now_us: u64) {
         let all = self.clients.iter_mut();
         let due = all.filter_map(|(key, client)| client.session.renew_watches(now_us).then_some(key));
         Vec::from_iter(due).into_iter().for_each(|key| self.poll_soon(key));
+    }
+}
+
+impl Pending {
+    pub(super) fn release_permit_if_stuck(&mut self, now_us: u64) {
+        self.permit.take_if(|_| now_us > self.arrived_us + PERMIT_US);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use skein_commands::script::ScriptCache;
 use skein_commands::{Member, NodeInfo, Session, SlowScript};
-use skein_data::{Answer, KeySource, Output, SlotMap, ValueType, WalkResult};
+use skein_data::{Answer, KeySource, Op, Output, SlotMap, ValueType, WalkResult};
 
 use super::*;
 use crate::socket::Progress;
@@ -53,6 +53,12 @@ impl Socket for Sink {
 
     fn spare_bytes(&self) -> usize {
         0
+    }
+
+    fn set_probing(&mut self, _: bool) {}
+
+    fn silent_us(&self) -> Option<u64> {
+        None
     }
 
     fn progress(&self) -> Option<Progress> {
@@ -135,6 +141,8 @@ impl Host for Node {
     fn run_slow(&mut self, _: Ticket, _: Box<SlowScript>) {}
 
     fn find_leaders(&mut self) {}
+
+    fn check_shards(&mut self) {}
 
     fn stop_walk(&mut self, _: Walk) {}
 

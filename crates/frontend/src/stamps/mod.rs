@@ -17,6 +17,8 @@
 //!    - A command that has waited for [`MAX_AGE_US`] while no reply went out is never renewed. That is when clients give up.
 //!    - A proxy acknowledges for a client that it has lost, unless it is set up to close then. So nothing is renewed on a node
 //!      that is [told of such a proxy](crate::Accepted::is_behind_proxy).
+//! 5. **Contact.** A request that waits through an outage has no replies. There an answered keepalive stands in for an acknowledged
+//!    reply, but only as far as the input has been read to its end. A gap of [`MAX_AGE_US`] ends that, as a pause in the replies does.
 //!
 //! Evidence that is missing or late can only cause a refusal. `journal/stamps.md` has the proof and its limits, and
 //! `journal/progress-not-age.md` the reason for rule 4.
@@ -67,7 +69,9 @@ pub(crate) struct Stamps {
     /// The last time at which the client's socket is known to have existed.
     alive_us: u64,
     pub replied_us: u64,
-    /// When replies last began again after [`MAX_AGE_US`] without any.
+    /// The last reply or contact.
+    active_us: u64,
+    /// When those last began again after [`MAX_AGE_US`] without any.
     resumed_us: u64,
 }
 
@@ -92,6 +96,7 @@ impl Stamps {
             samples: VecDeque::new(),
             alive_us: 0,
             replied_us: opened_us,
+            active_us: opened_us,
             resumed_us: 0,
         }
     }
@@ -141,14 +146,26 @@ impl Stamps {
 
     /// Output is about to be written. `progress` need not tell anything if no further command waits.
     pub fn on_reply(&mut self, now_us: u64, progress: impl FnOnce() -> Option<Progress>) {
-        if now_us >= self.replied_us + MAX_AGE_US {
-            self.resumed_us = now_us;
-        }
+        self.note_activity(now_us);
         self.replied_us = now_us;
         while self.samples.pop_front_if(|(at_us, _)| now_us >= *at_us + MAX_AGE_US).is_some() {}
         if self.samples.back().is_none_or(|(at_us, _)| now_us >= at_us + SAMPLE_US) {
             self.samples.extend(progress().map(|progress| (now_us, progress)));
         }
+    }
+
+    /// The client's kernel was heard from at `at_us`.
+    pub fn on_contact(&mut self, at_us: u64) {
+        let open_us = at_us.min(self.next_us);
+        self.note_activity(open_us);
+        self.alive_us = self.alive_us.max(open_us);
+    }
+
+    fn note_activity(&mut self, at_us: u64) {
+        if at_us >= self.active_us + MAX_AGE_US {
+            self.resumed_us = at_us;
+        }
+        self.active_us = self.active_us.max(at_us);
     }
 
     /// The latest stamp that can be proven for a command. `waiting_bytes` have been read ahead. The kernel is asked only if

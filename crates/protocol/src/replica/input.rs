@@ -41,6 +41,8 @@ pub enum Command {
     Wait(WaiterId, Vec<AwaitedKey>),
     /// A client will not ask for this rest of a walk. This is only a hint, without which the walk's snapshots are kept for some seconds.
     WalkStopped(Walk),
+    /// Ask each shard whose leader has not been heard lately. Those that stay silent then show in [`Replica::failed_shards`].
+    CheckShards,
     /// Ask the shard's leader to log a tick. That shows in a later [`Stretch`](crate::Stretch), unless the request is lost.
     Tick(Tick),
     /// The shard has committed these claims. The replica then drains for a successor even if it cannot follow the log.
@@ -77,6 +79,11 @@ impl Replica {
             }
             Command::Wait(waiter, keys) => self.waiters.set(waiter, keys, cx),
             Command::WalkStopped(walk) => self.delegate.leave_snapshots(&walk, walk.end, cx),
+            Command::CheckShards => {
+                for shard in Vec::from_iter(cx.settings.slots.active()) {
+                    self.directory.verify(shard, cx);
+                }
+            }
             Command::Tick(tick) => {
                 self.inbox.push_back(Input::LeaderNeeded);
                 if let Some(replica) = self.group.known_leader().and_then(|ballot| ballot.owner) {

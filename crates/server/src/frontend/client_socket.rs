@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use skein_frontend::Progress;
 
@@ -44,6 +45,14 @@ impl skein_frontend::Socket for Socket {
 
     fn spare_bytes(&self) -> usize {
         Socket::spare_bytes(self)
+    }
+
+    fn set_probing(&mut self, is_on: bool) {
+        tcp_state::keep_alive(self, if is_on { Duration::from_secs(1) } else { tcp_state::IDLE_KEEPALIVE });
+    }
+
+    fn silent_us(&self) -> Option<u64> {
+        tcp_state::silent_us(self)
     }
 
     /// The queues may still hold the end of the TLS handshake, which the totals leave out.

@@ -79,6 +79,10 @@ impl Host for FrontendHost {
         self.sessions.replica.mailbox.post(Mail::FindLeaders);
     }
 
+    fn check_shards(&mut self) {
+        self.sessions.replica.mailbox.post(Mail::Command(Command::CheckShards));
+    }
+
     fn survey(&mut self, request: Ticket, survey: Survey) {
         let (ticket, frontends, counts) =
             (ticket(self.number, request), self.frontends.clone(), self.sessions.key_counts.clone());

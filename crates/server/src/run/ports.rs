@@ -13,7 +13,7 @@ use skein_disk::Transfer;
 use skein_protocol::Role;
 use skein_storage::Reader;
 use skein_trust::{Channel, Keys, Port};
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +26,7 @@ use crate::monitoring::{Observer, overview};
 use crate::net::LinkTask;
 use crate::net::connector::{Connector, HANDSHAKE_TIMEOUT, Purpose, ready};
 use crate::net::preauth::{self, BACKLOG, OTHER_USER, Rejection};
+use crate::net::tcp_state;
 use crate::stats::STILL_OPENING;
 
 /// Fails if another process answers as this node at its peer address. It waits for that name to be looked up.
@@ -252,7 +253,7 @@ async fn admit_client(
     keys: Option<Arc<Keys>>,
     frontends: Arc<Frontends>,
 ) -> io::Result<()> {
-    let _ = SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)));
+    tcp_state::keep_alive(&tcp, tcp_state::IDLE_KEEPALIVE);
     // Without TLS, the session finds such a header.
     if keys.is_some() {
         preauth::skip_proxy_header(&mut tcp).await?;

@@ -2,7 +2,7 @@
 //!
 //! A message that names a transaction is held to exactly that. One that names none, such as an ack, may pass
 //! between two shards only if some request has involved both its sender and its receiver. The search for a leader
-//! may also reach the peers of such a request's delegate.
+//! may also reach the peers of such a request's delegate. A node that is not ready, and has clients that wait, may search all shards.
 //!
 //! A node's map of slots may be old, so a request may involve any shard that has been offered one of its slots. Each attempt is still held
 //! to the destinations that it names. Only the news of moves and of shards may reach every node.
@@ -26,6 +26,8 @@ pub(crate) struct Genuineness {
     routes: Vec<(ShardId, ShardId)>,
     /// The nodes with subscribers, and the slots of their channels.
     listeners: Vec<(NodeId, RangeInclusive<u16>)>,
+    /// The nodes that have been told to [check all shards](skein_protocol::Command::CheckShards).
+    pub checking: BTreeSet<NodeId>,
     /// Who has sent whom a tick. Like any request, that may get a `NotLeader`.
     ticks: BTreeSet<[NodeId; 2]>,
     /// Who has asked whom for a leader. One that waits for slow disks answers that with `NotLeader`.
@@ -72,6 +74,7 @@ impl Genuineness {
             routes: Vec::new(),
             listeners: Vec::new(),
             smaller: None,
+            checking: BTreeSet::new(),
             ticks: BTreeSet::new(),
             searches: BTreeSet::new(),
             unpinged: BTreeSet::new(),
@@ -182,6 +185,7 @@ impl Genuineness {
         let is_to_target = || self.orders.iter().any(|order| order.to == to.shard);
         let allowed = match named_in(message) {
             [] if from.shard == to.shard => true,
+            [] if is_search(message) && [from, to].iter().any(|node| self.checking.contains(node)) => true,
             // A change of the roster looks for the leaders of all shards, and may be given up before it is sent.
             [] if is_search(message) && self.smaller.is_some() => true,
             [] if matches!(message, Message::Routing(Routing::Gossip(map)) if !map.moved.is_empty() || map.roster_version > 0) => {

@@ -1,7 +1,7 @@
 //! The clusters of session runs, and what goes wrong in them.
 
-use skein_data::SlotMap;
-use skein_protocol::{NodeId, Settings};
+use skein_data::{Database, SlotMap};
+use skein_protocol::{MoveOrder, NodeId, Settings};
 
 use crate::rng::Rng;
 use crate::world::{Conditions, Device, Topic, World};
@@ -19,6 +19,8 @@ enum Fault {
 pub(super) struct Faults {
     /// When each crashed node starts again.
     restarts: Vec<(u64, NodeId)>,
+    /// The nodes that have had a fault of their own. They may have lost contact with their clients, or sent them away.
+    pub disturbed: Vec<NodeId>,
 }
 
 pub(super) fn draw_world(rng: &mut Rng) -> World {
@@ -37,21 +39,26 @@ pub(super) fn any_node(rng: &mut Rng, world: &World) -> NodeId {
     rng.pick(&Vec::from_iter(world.nodes()))
 }
 
+fn isolate(world: &mut World, node: NodeId, for_us: u64) {
+    for other in world.nodes().filter(|&other| other != node) {
+        world.cut(node, other, for_us);
+        world.cut(other, node, for_us);
+    }
+}
+
 impl Faults {
     pub fn inject(&mut self, rng: &mut Rng, world: &mut World) {
         let (node, for_us) = (any_node(rng, world), rng.up_to(5_000_000));
         let fault = rng.pick(&[Fault::Pause, Fault::Pause, Fault::Crash, Fault::Cut, Fault::StallShard]);
         world.trace(node, Topic::Fault, || format!("{fault:?} for {for_us} us"));
+        self.disturbed.push(node);
         match fault {
             Fault::Pause => world.pause(node, for_us),
             Fault::Crash => {
                 world.crash(node, 50);
                 self.restarts.push((world.now_us() + for_us, node));
             }
-            Fault::Cut => world.nodes().filter(|&other| other != node).for_each(|other| {
-                world.cut(node, other, for_us);
-                world.cut(other, node, for_us);
-            }),
+            Fault::Cut => isolate(world, node, for_us),
             Fault::StallShard => {
                 world.replicas_of(node.shard).for_each(|it| world.stall(it, Device::Log, for_us))
             }
@@ -74,6 +81,27 @@ impl Faults {
         {
             world.crash(leader, 50);
             self.restarts.push((world.now_us() + for_us / 2, leader));
+        }
+    }
+
+    /// The shard of database 1 fails for seconds, or the database moves, or any other fault happens.
+    pub fn inject_at_database(&mut self, rng: &mut Rng, world: &mut World) {
+        let slot = Database::ALL[1].slot().expect("it is numbered");
+        let ([asked, other], for_us) = ([(); 2].map(|()| any_node(rng, world)), rng.up_to(6_000_000));
+        let shard = world.slot_map(asked).owner(slot);
+        match (rng.index(4), world.leader(shard)) {
+            (0, _) => self.inject(rng, world),
+            (1, Some(leader)) => {
+                world.move_slots(
+                    leader,
+                    MoveOrder { first: slot, last: slot, to: other.shard, bytes_per_s: 1 << 30 },
+                );
+            }
+            _ => {
+                world.trace(asked, Topic::Fault, || format!("an outage of shard {shard} for {for_us} us"));
+                world.replicas_of(shard).for_each(|node| isolate(world, node, for_us));
+                self.disturbed.extend(world.replicas_of(shard));
+            }
         }
     }
 

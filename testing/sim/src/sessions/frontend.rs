@@ -37,6 +37,7 @@ struct Node {
     recounts: Vec<Option<(u64, Vec<RangeInclusive<u16>>)>>,
     joins: Vec<(u64, Vec<RangeInclusive<u16>>)>,
     wants_leaders: bool,
+    wants_check: bool,
 }
 
 /// It lives as long as its node's process.
@@ -75,6 +76,7 @@ impl Frontend {
             level: world.level(node),
             joins: Vec::new(),
             wants_leaders: false,
+            wants_check: false,
         };
         let settings =
             Settings { delay: Duration::ZERO, max_unauthenticated: 0, memory: ClientMemory::new(0) };
@@ -138,6 +140,9 @@ impl Frontend {
             world.count_subscribers(self.node, host.subscribers.take_changes(), waiting);
         }
         host.waits.drain(..).for_each(|change| world.wait(self.node, change));
+        if std::mem::take(&mut host.wants_check) {
+            world.check_shards(self.node);
+        }
         if host.wants_leaders || !host.surveys.is_empty() || !host.slow_scripts.is_empty() {
             self.wake_us = now_us;
         }
@@ -182,6 +187,7 @@ impl Frontend {
                 (0..world.settings.slots.shards()).map(|it| members(world, it)).collect();
             clients.on_leaders_found();
         }
+        clients.on_failed(world.failed_shards(self.node));
         if clients.host().status.is_cut_off {
             clients.on_not_ready(now_us);
         }
@@ -280,6 +286,10 @@ impl Host for Node {
 
     fn find_leaders(&mut self) {
         self.wants_leaders = true;
+    }
+
+    fn check_shards(&mut self) {
+        self.wants_check = true;
     }
 
     fn survey(&mut self, ticket: Ticket, survey: Survey) {

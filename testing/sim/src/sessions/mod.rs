@@ -33,6 +33,9 @@ const TICK_US: u64 = 2_000;
 /// In the session runs from this seed on, whole shards fail while pipelines share their transactions.
 pub const FIRST_OUTAGE_SEED: u64 = 1_000_000_000;
 
+/// In those from this seed on, the clients use database 1. It moves, and its shard is down for seconds.
+pub const FIRST_WAITING_SEED: u64 = 2_000_000_000;
+
 type SharedTcp = Rc<RefCell<Tcp>>;
 
 /// Names one client's connection.
@@ -134,7 +137,7 @@ impl Sessions {
 impl Client {
     fn exchange(&mut self, at_us: u64) {
         let mut tcp = self.tcp.borrow_mut();
-        tcp.exchange();
+        tcp.exchange(at_us);
         let output = tcp.take_output();
         if output.is_empty() {
             return;

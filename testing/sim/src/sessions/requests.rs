@@ -164,10 +164,10 @@ fn lengths(text: &str) -> Option<Vec<usize>> {
     integers.map(|word| Some(word.strip_prefix(':')?.parse::<usize>().ok()? / DIGITS)).collect()
 }
 
-/// Fills in the outcomes of one client's operations.
+/// Fills in the outcomes of one client's operations. If it `is_patient`, only those with a token may be refused.
 pub(super) fn note_outcomes(
     requests: &[Request],
-    is_async: bool,
+    (is_async, is_patient): (bool, bool),
     mut replies: &[Reply],
     history: &mut [Operation],
 ) -> CheckResult {
@@ -188,6 +188,12 @@ pub(super) fn note_outcomes(
             continue;
         };
         let own = &own[usize::from(request.selects)..];
+        let is_refused = own.iter().any(|reply| reply.text.contains("-REFUSED"));
+        ensure!(
+            !is_refused || !is_patient || request.has_token(),
+            Invariant::Liveness,
+            "{request:?} gets {own:?}"
+        );
         let outcome = request.outcome(&last.text[tag.len()..], last.at_us);
         ensure!(outcome.is_some(), Invariant::DefiniteOutcomes, "{request:?} gets {own:?}");
         if let (Kind::WatchedBlock, Some(Outcome::Answered { lengths: after, .. })) = (request.kind, &outcome)

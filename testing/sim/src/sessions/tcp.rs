@@ -10,6 +10,8 @@ use skein_frontend::{Progress, Socket};
 /// Of the node's two buffers, and of the client's receive buffer. A client may have any amount waiting to be sent.
 const BUFFER_BYTES: usize = 64 << 10;
 
+const KEEPALIVE_US: u64 = 1_000_000;
+
 /// How a client gives up on its connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Leaving {
@@ -39,6 +41,10 @@ pub(super) struct Tcp {
     unacked_output: VecDeque<u8>,
     unread_output: Vec<u8>,
     progress: Progress,
+    /// The time of the last exchange, and of the last packet from the client.
+    now_us: u64,
+    heard_us: u64,
+    is_probed: bool,
     has_close_arrived: bool,
     is_reset: bool,
     is_closed_by_node: bool,
@@ -48,7 +54,8 @@ pub(super) struct Tcp {
 
 impl Tcp {
     /// Moves as much each way as the receiver has room for.
-    pub fn exchange(&mut self) {
+    pub fn exchange(&mut self, now_us: u64) {
+        self.now_us = now_us;
         let output_bytes = self.unacked_output.len().min(BUFFER_BYTES - self.unread_output.len());
         if self.is_reset {
             return;
@@ -69,6 +76,9 @@ impl Tcp {
         let input_bytes = self.unsent_input.len().min(BUFFER_BYTES - self.unread_input.len());
         self.unread_input.extend(self.unsent_input.drain(..input_bytes));
         self.progress.arrived += input_bytes as u64;
+        if input_bytes + output_bytes > 0 || (self.is_probed && now_us >= self.heard_us + KEEPALIVE_US) {
+            self.heard_us = now_us;
+        }
         let closes = matches!(self.leaving, Some(Leaving::Closes | Leaving::HalfCloses | Leaving::ClosesTls));
         let close_arrives = closes && self.unsent_input.is_empty() && !self.has_close_arrived;
         self.has_close_arrived |= close_arrives;
@@ -176,6 +186,15 @@ impl Socket for NodeSocket {
 
     fn spare_bytes(&self) -> usize {
         0
+    }
+
+    fn set_probing(&mut self, is_on: bool) {
+        self.tcp.borrow_mut().is_probed = is_on;
+    }
+
+    fn silent_us(&self) -> Option<u64> {
+        let tcp = self.tcp.borrow();
+        Some(tcp.now_us - tcp.heard_us)
     }
 
     fn progress(&self) -> Option<Progress> {

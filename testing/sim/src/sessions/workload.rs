@@ -5,7 +5,7 @@ use skein_protocol::NodeId;
 use super::audit::{self, Operation, Outcome};
 use super::faults::{Faults, any_node, draw_world, draw_world_of};
 use super::requests::{self, Kind, Request};
-use super::{Connection, FIRST_OUTAGE_SEED, Leaving, Sessions};
+use super::{Connection, FIRST_OUTAGE_SEED, FIRST_WAITING_SEED, Leaving, Sessions};
 use crate::check::{CheckResult, Invariant, Violation, ensure};
 use crate::nemesis::without_databases;
 use crate::rng::Rng;
@@ -41,6 +41,8 @@ struct Client {
     /// All its requests are `ASYNC` units.
     is_async: bool,
     route: Route,
+    /// It has sent a request to a database other than 0.
+    has_selected: bool,
     requests: Vec<Request>,
     left_us: Option<u64>,
 }
@@ -52,6 +54,8 @@ pub(crate) struct Workload {
     fault_percent: u64,
     has_outages: bool,
     has_databases: bool,
+    /// All clients keep to database 1, where their requests wait through faults.
+    is_patient: bool,
     clients: Vec<Client>,
     history: Vec<Operation>,
     faults: Faults,
@@ -60,21 +64,40 @@ pub(crate) struct Workload {
 impl Workload {
     pub fn draw(seed: u64) -> (World, Self) {
         let mut rng = Rng::new(seed);
-        let (has_outages, has_databases) =
-            (without_databases(seed) >= FIRST_OUTAGE_SEED, without_databases(seed) != seed);
+        let is_patient = without_databases(seed) >= FIRST_WAITING_SEED;
+        let has_outages = without_databases(seed) >= FIRST_OUTAGE_SEED && !is_patient;
+        let has_databases = without_databases(seed) != seed || is_patient;
         let (world, fault_percent) = match has_outages {
             true => (draw_world_of(&[3, 4], &mut rng), 7),
+            false if is_patient => (draw_world_of(&[2, 3, 4], &mut rng), 3),
             false => (draw_world(&mut rng), rng.pick(&[0, 2, 2, 5])),
         };
         let (sessions, clients, history, faults) = Default::default();
-        (world, Self { rng, sessions, fault_percent, has_outages, has_databases, clients, history, faults })
+        (
+            world,
+            Self {
+                rng,
+                sessions,
+                fault_percent,
+                has_outages,
+                has_databases,
+                is_patient,
+                clients,
+                history,
+                faults,
+            },
+        )
     }
 
     pub fn play(mut self, world: &mut World) -> CheckResult {
         self.sessions.run(world, SECOND_US)?;
         for _ in 0..STEPS {
             if self.rng.percent(self.fault_percent) {
-                let inject = if self.has_outages { Faults::inject_outage } else { Faults::inject };
+                let inject = match self.has_outages {
+                    true => Faults::inject_outage,
+                    false if self.is_patient => Faults::inject_at_database,
+                    false => Faults::inject,
+                };
                 inject(&mut self.faults, &mut self.rng, world);
             }
             let present =
@@ -88,9 +111,19 @@ impl Workload {
         let logs = self.settle(world)?;
         for client in &self.clients {
             let replies = self.sessions.replies(client.connection);
-            requests::note_outcomes(&client.requests, client.is_async, replies, &mut self.history)?;
+            let is_in_contact = client.left_us.is_none()
+                && client.route != Route::DistrustedProxy
+                && !self.faults.disturbed.contains(&client.node);
+            requests::note_outcomes(
+                &client.requests,
+                (client.is_async, self.is_patient && is_in_contact),
+                replies,
+                &mut self.history,
+            )?;
             if let (Route::HidingProxy, Some(left_us)) = (client.route, client.left_us) {
                 let stalled_us = audit::stalled_us(left_us, replies.iter().map(|reply| reply.at_us));
+                // While a request of a numbered database waits, the proxy answers keepalives, so no pause counts.
+                let stalled_us = if client.has_selected { u64::MAX } else { stalled_us };
                 for request in &client.requests {
                     self.history[request.number]
                         .abandoned_us
@@ -145,7 +178,15 @@ impl Workload {
         if route == Route::HidingProxy {
             self.sessions.send(connection, "PROXY UNKNOWN\r\n");
         }
-        self.clients.push(Client { connection, node, is_async, route, requests: Vec::new(), left_us: None });
+        self.clients.push(Client {
+            connection,
+            node,
+            is_async,
+            route,
+            has_selected: false,
+            requests: Vec::new(),
+            left_us: None,
+        });
     }
 
     /// A client that waits may give up, and seldom sends more.
@@ -170,7 +211,8 @@ impl Workload {
             let mut place = None;
             for _ in 0..=self.rng.up_to(most) {
                 if self.has_databases && (place.is_none() || self.rng.percent(5)) {
-                    place = Some(self.rng.index(DATABASES.len()));
+                    place = Some(if self.is_patient { 1 } else { self.rng.index(DATABASES.len()) });
+                    client.has_selected |= place > Some(0);
                 }
                 let mut keys = vec![self.rng.index(all_keys), self.rng.index(all_keys)];
                 let (request, text) = Request::draw(

@@ -43,6 +43,17 @@ impl World {
         self.input(0, node, Input::Command(Command::Wait(change.0, change.1)));
     }
 
+    pub(crate) fn check_shards(&mut self, node: NodeId) {
+        self.checkers.genuineness.checking.insert(self.replica_on(node));
+        self.input(0, node, Input::Command(Command::CheckShards));
+    }
+
+    pub(crate) fn failed_shards(&self, node: NodeId) -> Vec<skein_data::ShardId> {
+        let replica =
+            self.machine(node).process.as_ref().and_then(|process| process.replica.try_borrow().ok());
+        replica.iter().flat_map(|replica| replica.failed_shards()).collect()
+    }
+
     pub(crate) fn listen(&mut self, node: NodeId, client: u64, slots: Vec<RangeInclusive<u16>>) {
         self.checkers.genuineness.on_listen(self.replica_on(node), &slots);
         self.input(0, node, Input::Subscribers(SubscriberInput::Listen(client, slots)));

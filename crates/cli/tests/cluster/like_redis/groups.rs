@@ -67,10 +67,9 @@ fn compare(work: &str, upheavals: &str) {
         [2, 3].map(|protocol| [&cluster.node(id).client, &redis.address].map(|at| Wire::open(at, protocol)))
     }));
     for ([skein, redis], protocol) in wires.iter_mut().zip([2, 3]) {
-        // After a write that is refused for having waited, `BLOCK 0` would never end. A bulk load may wait.
+        // After a write that is refused for having waited, `BLOCK 0` would never end. So the first pass has a timeout.
         compare_edges(skein, redis, &EDGES.replace("BLOCK 0", "BLOCK 1000"));
         let mut load = Wire::open(&cluster.node(cluster.ids()[0]).client, protocol);
-        assert_eq!(load.call(&words("CLIENT SETNAME bulk-load")).error(), None);
         compare_edges(&mut load, redis, EDGES);
     }
     if !HIDES_LAG.get() {

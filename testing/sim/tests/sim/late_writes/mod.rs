@@ -1,6 +1,7 @@
 //! A write without a token takes effect soon or never, because its client may have gone on to later writes.
 
 mod fast_clocks;
+mod patience;
 mod stamps;
 
 use skein_data::{Answer, Output};
