@@ -50,4 +50,9 @@ The flush kept its lock on the whole shard, and still clears the row cache. A fi
 
 The simulator's twin databases use the same names as database 0, so any leak changes an answer. `like_redis` compares `SELECT`, `MOVE` and `COPY` with Redis.
 
-A model that tested a build found one bug. After `add-shard`, a `FLUSHDB` ended every feed, which took the flush on the empty shard for the sign of a lost move.
+Three things went wrong:
+
+- After `add-shard`, a `FLUSHDB` ended every feed, which took the flush on the empty shard for the sign of a lost move. A model found that on real processes, and 3 of 400 seeds that resize show it too.
+- The new field changed every key's hash, and a simulated job queue then took 4,188 delays in place of 3,086. A node remembers hot keys in 128 places by that hash, so the likely cause is that two now met.
+  Database 0 has its old hashes again, but other names can be as unlucky.
+- A model's review found that [a `FLUSHALL` during the upgrade can spare the new databases](bugs/flushall-across-finalize.md).

@@ -132,6 +132,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [A `FLUSHALL` during the upgrade to level 4 can spare databases 1 to 15](flushall-across-finalize.md)
 - [A script of over 16,381 calls named the wrong call](long-script-names-the-wrong-call.md)
 - [A stopping node gave a wrong reply to the command behind a blocking pop](stop-gives-a-wrong-reply-behind-a-pop.md)
 - [`RANDOMKEY` never drew most keys of a hash tag](randomkey-never-draws-most-keys-of-a-tag.md)

@@ -1,6 +1,7 @@
 //! Keys, and which slot each one is in.
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -44,7 +45,7 @@ impl Space {
 }
 
 /// The address of one [`Record`](crate::Record).
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     /// The kind of thing named.
     pub space: Space,
@@ -52,6 +53,18 @@ pub struct Key {
     pub database: Database,
     /// The name that the client gave.
     pub name: Blob,
+}
+
+/// A key of database 0 does not pay for the others.
+impl Hash for Key {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.space.hash(state);
+        if !self.database.is_zero() {
+            self.database.hash(state);
+        }
+        self.name.hash(state);
+    }
 }
 
 impl Key {
