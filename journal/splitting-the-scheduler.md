@@ -41,3 +41,6 @@ We did not measure a booking's cost on a release build. The accessors only copy 
 ## How we checked it
 
 `digests` gave the same output before and after for 3,005 runs: 1,000 each of plain, lifetimes and storage seeds, and five under load. Some twenty mutants needed new anchors, and each is still caught.
+
+One more anchor moved unnoticed. Its line had changed, and the same text stood in another file, so the mutant still applied and then survived. We first blamed its test.
+Comparing the enclosing function of every anchor before and after the split showed the cause, and that no other had strayed.

@@ -299,6 +299,32 @@ fn a_kept_part_outlives_the_loss_of_its_delivery() -> TestResult {
     ensure(was_answered, "no round was answered before the failures")
 }
 
+/// No vote arrives, so the round is still open when the other shard fails. Only the leader that has proposed it then withdraws.
+#[test]
+fn a_successor_that_has_voted_again_does_not_withdraw() -> TestResult {
+    for (fails_over, expected) in [(false, ":0"), (true, ":1")] {
+        let (mut stage, links) = (Stage::sending("s1b", "", 0)?, Conditions::exact(LINK_MS * 1_000));
+        stage.cluster.world.set_conditions(links.clone().losing("vote"));
+        stage.sessions.send(stage.client, "INCR b\r\nINCR a\r\n");
+        stage.run(8 * LINK_MS)?;
+        if fails_over {
+            stage.cluster.world.crash(node("s0a")?, 0);
+        }
+        stage.run(400)?;
+        stage.pause(&FAILING, 2_000)?;
+        stage.run(1_000)?;
+        stage.cluster.run(0)?;
+        let is_successors =
+            |text: &str| ["s0b", "s0c"].iter().any(|it| text.contains(&format!("{it}: vote on s1b/1/1 ")));
+        let has_voted_again = stage.cluster.lines.iter().any(|line| is_successors(&line.text));
+        stage.cluster.world.set_conditions(links);
+        stage.run(4_000)?;
+        let count = stage.count("b")?;
+        ensure(count == expected && has_voted_again == fails_over, (fails_over, count, has_voted_again))?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_successor_repeats_the_vote_that_a_withdrawal_carries() -> TestResult {
     let mut was_repeated = false;
