@@ -29,6 +29,11 @@ While the other shard is down, the rule for transactions in doubt refuses the sa
 
 My first guess was that a *known* timestamp is enough. It is not: the other shard's next leader can propose a higher one. And I first took a leader's own writes to be safe because of its timers, until I read that those leave out pauses.
 
+A model's review then found that I had screened a part as it arrived, although a leader that runs a script again can give it other keys. The screen now follows that run.
+And the exhaustive search, which has no heartbeats, stopped reaching a second vote: its followers first heard the shard's time with the first write, which so was overdue at once. I first guessed that one more tick would do. It needed a message from the leader before that write.
+
 ## What stays
+
+A script that has waited may take a further key in its turn. It cannot if an inherited or voted write claims that key. It can pass this leader's own write if that is overdue, has had no vote, and has meanwhile got a higher timestamp. That needs syncs of over 0.7 s beside a fast clock, and was only reasoned, not staged.
 
 The log does not say whether a write has a token at another shard, so inherited writes with tokens count too. That only costs their neighbours a retry after an outage.

@@ -65,6 +65,11 @@ impl Conditions {
         Self { miss_percent: 100, ..self }
     }
 
+    /// The same, with scripts whose first runs find nothing in their node's store, and so guess that their keys are absent.
+    pub fn with_guessing_scripts(self) -> Self {
+        Self { cold_cache_percent: 100, ..self }
+    }
+
     /// The same, with clients that each have one request at a time.
     pub fn with_sparse_requests(self) -> Self {
         Self { sparse_percent: 100, ..self }

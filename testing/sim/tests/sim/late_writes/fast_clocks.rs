@@ -1,6 +1,8 @@
 //! A write of several shards takes the highest of their timestamps, which may be far ahead. It still lands soon or never.
 
 use skein_data::Output;
+use skein_protocol::Ticket;
+use skein_sim::world::Conditions;
 
 use super::SECOND_US;
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -52,17 +54,24 @@ fn abandon(abandoned: &str, outage: Outage, deaf_us: u64) -> TestResult<TestClus
 
 /// Sends `steps` through every node of shard 0 as soon as it has a leader, and until they have committed.
 fn insist(cluster: &mut TestCluster, steps: &str) -> TestResult<Vec<Output>> {
+    insist_on(cluster, |cluster, delegate| cluster.ask(delegate, steps))
+}
+
+fn insist_on(
+    cluster: &mut TestCluster,
+    ask: impl Fn(&mut TestCluster, &str) -> TestResult<Ticket>,
+) -> TestResult<Vec<Output>> {
     let mut tickets = Vec::new();
     for _ in 0..1_000 {
         if let Some(outputs) = tickets.iter().find_map(|&ticket| cluster.outputs(ticket)) {
             return Ok(outputs);
         }
         if cluster.world.leader(0).is_some() && tickets.iter().all(|&it| cluster.world.reply(it).is_some()) {
-            tickets = REPLICAS.iter().map(|name| cluster.ask(name, steps)).collect::<TestResult<_>>()?;
+            tickets = REPLICAS.iter().map(|name| ask(cluster, name)).collect::<TestResult<_>>()?;
         }
         cluster.run(DELAY_US)?;
     }
-    Err(format!("`{steps}` never commits").into())
+    Err("it never commits".into())
 }
 
 fn check_later_write_stays(abandoned: &str, outage: Outage) -> TestResult {
@@ -84,6 +93,21 @@ fn an_inherited_write_overwrites_no_later_one_after_its_shards_time_stood_still(
 #[test]
 fn an_inherited_write_overwrites_no_later_one_after_a_long_election() -> TestResult {
     check_later_write_stays("set x0 old, set x1 old", Outage::MajorityCrashes)
+}
+
+#[test]
+fn an_inherited_write_overwrites_no_key_that_a_script_names_only_at_the_leader() -> TestResult {
+    let source = "return redis.call('APPEND', redis.call('GET', KEYS[1]) and KEYS[2] or KEYS[3], '!')";
+    for deaf_us in (0..200).step_by(4).map(|delays| delays * DELAY_US) {
+        let mut cluster = abandon("set x0 old, set x1 old", Outage::AllCrash, deaf_us)?;
+        cluster.world.set_conditions(Conditions::exact(DELAY_US).with_guessing_scripts());
+        let keys = ["n0", "x0", "y0"].map(String::from);
+        insist_on(&mut cluster, |cluster, delegate| cluster.eval(delegate, source, &keys))?;
+        cluster.run(2 * SECOND_US)?;
+        let found = cluster.call("s0a", "get x0")?;
+        ensure(matches!(&found[..], [Output::String(it)] if it.ends_with(b"!")), (deaf_us, found))?;
+    }
+    Ok(())
 }
 
 #[test]
