@@ -44,6 +44,9 @@ A few words come up everywhere:
 - [Replacing a server](replacing-a-server.md)
 - [Healing without an operator](healing.md)
 - [Moving slots](moving-slots.md)
+- [A map of many ranges](many-ranges.md)
+- [Rival operators, and changes that win by a higher number](rival-operators.md)
+- [Keeping an old write ahead of new ones](overdue-writes.md)
 - [The change feed](change-feed.md)
 - [Adding and removing shards](roster.md)
 - [Rebalancing](rebalancing.md)
