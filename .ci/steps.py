@@ -47,6 +47,7 @@ def builds() -> list[Step]:
         Step("install", BUILD, f'.ci/install "{CACHE}"'),
         Step("clippy", BUILD, f"{CLIPPY} --workspace --all-targets --locked --keep-going -- -D warnings", ("fetch",)),
         Step("build-previous", BUILD, with_previous("true"), ("fetch",)),
+        Step("build-mutants", BUILD, f"{MUTANTS} --build", ("fetch",)),
         Step("format", BUILD, "cargo fmt --all --check", ("fetch",)),
         Step("default-binary", BUILD, f"""[[ $({defaults}) == '"default_run":"skein"' ]]""", ("fetch",)),
         Step("lint", BUILD, "scripts/lint", ("install",)),
@@ -110,7 +111,7 @@ def simulations() -> list[Step]:
     names = f"{exhaustive} --list no_course | sed -n 's/: test$//p'"
     return [
         Step("searches", SEARCH, f"{names} | STALLS=1 xargs -n 1 -P {SEARCH.width} {exhaustive} --exact", ("build",)),
-        Step("mutants", SIMULATED, MUTANTS, ("fetch",)),
+        Step("mutants", SIMULATED, MUTANTS, ("build-mutants",)),
         *(Step(f"sim-{name}", SIMULATED, f"{LAB} sim {options}", ("build",)) for name, options in sweeps.items()),
     ]
 

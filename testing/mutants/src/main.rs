@@ -7,6 +7,7 @@ mod anchor;
 mod catalogue;
 mod copy;
 mod hunt;
+mod names;
 mod patch;
 
 use std::path::PathBuf;
@@ -14,10 +15,11 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 
-const USAGE: &str = "usage: cargo run -p skein-mutants -- [--check | NAME...]
+const USAGE: &str = "usage: cargo run -p skein-mutants -- [--check | --build | NAME...]
 
 Checks that the tests catch the named mutants, or all of them.
-With --check, only checks that every mutant still applies to the source.";
+With --check, only checks that every mutant still applies to the source.
+With --build, also builds the copy that has them all.";
 
 fn main() -> ExitCode {
     match run(&Vec::from_iter(std::env::args().skip(1))) {
@@ -32,10 +34,14 @@ fn main() -> ExitCode {
 fn run(args: &[String]) -> Result<()> {
     let root = workspace_root()?;
     let mutants = catalogue::load(&root)?;
+    names::check(&root, &mutants)?;
     let patched = patch::patch_all(&root, &mutants)?;
     if args == ["--check"] {
         println!("All {} mutants apply.", mutants.len());
         return Ok(());
+    }
+    if args == ["--build"] {
+        return copy::build(&root, &patched).map(drop);
     }
     for name in args {
         ensure!(mutants.contains_key(name), "there is no mutant `{name}`\n\n{USAGE}");
