@@ -108,6 +108,7 @@ A few words come up everywhere:
 - [Which threads a node has](threads.md)
 - [One way to run: fixed threads, and batching that clocks itself](one-way-to-run.md)
 - [Model reviews of the code](reading-the-code.md)
+- [Splitting the scheduler](splitting-the-scheduler.md)
 - [Plain names, with no change of behaviour](plain-names.md)
 - [Pinning the formats](golden-formats.md)
 - [The multicast in a crate of its own](multicast-crate.md)
