@@ -148,6 +148,8 @@ fn a_target_hears_of_the_flip_before_its_refusal() {
         |it: &Message| is_gossip(it) || matches!(it, Message::Request(skein_protocol::Request::AskMoves(_)));
     let (mut cluster, moves) = leave_in_doubt(settings(2), 1, is_lost);
     start_empty(&mut cluster, 0, &moves);
+    cluster.run(20_000);
+    assert_eq!(cluster.status(nodes(1, "b")[0]).open_transactions, 0, "the flip is still in doubt");
     assert_is_sold(cluster);
 }
 
