@@ -61,8 +61,8 @@ const ROUTES: [(Users, &str); 4] = [
     ),
     (
         COPIERS,
-        "GET /backup/_/piece/_/_/_, GET /changes, GET /changes/_/_/file/_, GET /changes/_/_/read/_/_/_/_/_, POST /backup/_/reaches/_, \
-         POST /changes/_/_/mark/_, POST /changes/_/_/tick/_",
+        "GET /backup/_/piece/_/_/_, GET /backup/_/time, GET /changes, GET /changes/_/_/file/_, GET /changes/_/_/read/_/_/_/_/_, \
+         POST /backup/_/reaches/_, POST /changes/_/_/mark/_, POST /changes/_/_/tick/_",
     ),
     (
         ADMINS,
