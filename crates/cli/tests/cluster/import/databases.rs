@@ -57,3 +57,13 @@ fn databases_are_kept_from_a_file_an_export_and_another_cluster() {
         [text(4), text(0)]
     );
 }
+
+#[test]
+fn nothing_is_imported_before_the_level_of_databases_is_active() {
+    let Some(redis) = Redis::start_with(&[]) else { return };
+    [0, 1].into_iter().for_each(|database| eval(&mut select(redis.connect(), database), FILL, 1));
+    let level = Some(skein_data::Level::OLDEST);
+    let cluster = Cluster::start_like(skein_cluster::Spec { level, ..Default::default() }, 1);
+    fails_saying(&mut import(&cluster, redis.save()), "--finalize");
+    assert_eq!(cluster.ask("s0a", &["DBSIZE"]), Reply::Integer(0));
+}

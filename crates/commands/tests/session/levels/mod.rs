@@ -2,6 +2,7 @@
 
 mod first_level;
 mod releases;
+mod rising;
 
 use skein_commands::Session;
 use skein_data::Level;

@@ -1,0 +1,50 @@
+//! A request that meets the change from level 3 to level 4 gets no answer that is false at level 4.
+
+use skein_commands::Session;
+use skein_data::Level;
+
+use super::ask;
+use crate::memory::Memory;
+
+#[test]
+fn a_node_that_doubts_its_level_refuses_only_what_depends_on_that() {
+    let commands = [
+        "SELECT 1",
+        "MOVE owner 1",
+        "COPY owner owner DB 1",
+        "FLUSHALL",
+        "EVAL \"return redis.call('SELECT', 1)\" 0",
+        "EVAL \"return redis.pcall('SELECT', 1)\" 0",
+        "EVAL \"return redis.pcall('MOVE', 'owner', 1)\" 0",
+        "EVAL \"return redis.call('FLUSHALL')\" 0",
+    ];
+    for command in commands {
+        let memory = &mut Memory { doubts_level: true, ..Memory::default() };
+        let mut ask = |level, commands: &str| ask(memory, &mut Session::new(1), level, commands);
+        let block = format!("MULTI; ONCE t SENT 0; INCR n; {command}; EXEC");
+        // The last is one pipeline, whose commands could share a transaction.
+        for unit in [command, &block, &format!("ASYNC 1; {block}"), &format!("GET n\r\n{command}")] {
+            let reply = ask(Level::OLDEST, unit);
+            assert!(reply.contains("-REFUSED"), "{unit}: {reply}");
+        }
+        let committed = ask(Level::DATABASES, &block);
+        assert!(committed.starts_with("*3 +OK :1 "), "{command}: {committed}");
+        let resent = ask(Level::OLDEST, &block);
+        assert!(resent.starts_with("-REFUSED"), "{command}: {resent}");
+        assert_eq!(ask(Level::OLDEST, "EVAL \"return redis.call('INCR', 'm')\" 0"), ":1 ");
+    }
+}
+
+#[test]
+fn a_block_does_not_run_at_the_level_that_it_was_queued_at() {
+    for (command, start, left) in
+        [("FLUSHALL", "-REFUSED", ":1 "), ("EVAL \"return redis.call('FLUSHALL')\" 0", "*1 +OK", ":0 ")]
+    {
+        let (memory, session, other) = (&mut Memory::default(), &mut Session::new(1), &mut Session::new(2));
+        ask(memory, session, Level::OLDEST, &format!("MULTI; {command}"));
+        ask(memory, other, Level::DATABASES, "SELECT 1; SET seat ann");
+        let reply = ask(memory, session, Level::DATABASES, "EXEC");
+        assert!(reply.starts_with(start), "{command}: {reply}");
+        assert_eq!(ask(memory, other, Level::DATABASES, "EXISTS seat"), left, "{command}");
+    }
+}
