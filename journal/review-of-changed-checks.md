@@ -1,0 +1,75 @@
+# Are the checks as strict as in 0.3.0?
+
+The cures after 0.3.0 deleted rules, and with them tests. A test that goes with its rule looks just like one that goes because it fails.
+So a model that had written none of the cures reviewed them. This is that model's review.
+
+## How
+
+I compared the names of all tests and mutants with those of 39fd952c, and read the changes to tests, checkers, CI and the guarantees.
+At the first pass 59 of 2,361 tests' names had gone, and 12 of 650 mutants. The authors' own lists were accurate about what had changed. What they missed was which rules were still needed.
+
+Four things were meant to get weaker: late writes behind a proxy that hides a lost client, keys in doubt when a healthy shard's leader fails too, running levels 1 and 2, and when a TTL starts.
+
+## Lapses
+
+| What had gone | Why that was wrong | Now |
+| --- | --- | --- |
+| Five tests that a node which is unsure of its level refuses, and that an import stops before it writes | They used consumer groups, which no running level lacks. But level 4 adds databases, and needs the same rules. No test set `doubts_level` any more | Ported to databases |
+| The only comparison of a group's `lag` with Redis | It ran at level 2. Its twin hides the lag, even without a trim | Compared in runs without removals |
+| The mutant `SuccessorWithdraws` | Its test did not catch it, and it was renamed for a lesser bug. Its rule is the main one of the new pipelines | Back, with a test that does |
+| Job queues on database 0, in CI | They moved to database 1, but programs that follow the old manual must keep working | Open. Only consumer groups still run there |
+
+The first came from two changes that were each right alone. One retired the last command that a level could lack, while the other added the next.
+
+## Weaker than planned, and stated in the manual
+
+- **Late writes.** A direct client also loses the bound if it gives up and keeps its socket, or half closes behind over 32 MiB. Both send [what a live bulk load sends](stamps.md), so no test can demand otherwise. They are still checked behind a stall, and with `behind_proxy`. Behind the shipped HAProxy the bound went from 2 s to 5 s.
+- **Waiting on databases 1 to 15.** There the audit sets no bound at all behind a hiding proxy, which answers keepalives. And a node that is not ready may ask any shard who leads, which the check of genuineness now allows.
+- **Trimmed entries.** A blocked `XREADGROUP`, or an `XREAD` of several streams, can miss an entry that the next command removes. In 0.3.0 it mostly got it. Their tests now ask for exactly one reply, with that entry or the next, and leave out three removals by Unix time.
+- **Two old bugs became limits:** the number in a rejection that level 1 has saved, and a feed that misses writes while the target of a lost move is down.
+
+## As strict, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's audit of late writes | It excuses only a lost client behind a hiding proxy, and only until its replies pause. It now covers writes of several shards too |
+| A failover beside a failed shard | The same faults and moments. Only the keys of the shard that fails over may stay locked |
+| TTLs | Both ends are checked each millisecond, through the same waits and a failover |
+| Pipelined pops | All 60 must succeed, where some could be refused |
+| Tokens after a restore | Each lost one must be `EXPIRED`, and the audit is the same |
+| Damaged backups | The new index may be absent, as in older places. Any other harm to it must stop a restore |
+| Counts of subscribers | The old tests run at level 3, and new ones at level 4 |
+| `skip:`, and scans across a removal | Expected failures became tests of what the manual says |
+| The exhaustive search | Its start has a read more, in place of heartbeats. Its bounds and properties are the same |
+| The 12 mutants | Each went with its rule |
+| CI | Every step is there, with the same seeds and durations |
+
+## Tests that had not been seen to fail
+
+I switched off each part of three fixes in turn. Each time a test failed, and all passed with nothing switched off.
+
+| Fix | Switched off |
+| --- | --- |
+| Cut listings | The index, the listing beside it, the search for heads, the notes of outdated bases, and the refusal of a truncated listing |
+| `RESTORE` of released jobs | Their sorting |
+| A feed after a lost move | Watching unread shards, ending at their first change, waiting for a named one, excusing a flush, and passing a silent one |
+
+## Trials on real processes
+
+The old release was the real program of 39fd952c. The links had 1 to 40 ms.
+
+| Trial | Result |
+| --- | --- |
+| Pipelines of writes, scripts, transfers and token blocks, while shards pause and leaders die. Each restart draws a release. Replies, reads, data and the feed are checked | Nothing wrong in 11,658 pipelines, 150 faults and 352 withdrawn writes. 112 changes of leader went from one release to the other |
+| Transfers with tokens at level 1 or 2. The cluster is raised with a shard paused, goes back to 0.3.0, comes again, and is finalized with a shard cut off | In three runs, all 7,969 resends fitted their first answers, and no money was lost |
+| An addition of one shard against one of two, on mixed releases, as a leader dies | In five races the loser added nothing |
+| Moves of scattered ranges under load, each with a killed leader, beside a following backup | In 25 moves and 28,068 increments no reply was wrong, and the restore matched |
+| A `FLUSHALL` in flight while the upgrade is finalized | **It emptied only database 0,** in three runs of three. It erased a later write there, and kept an earlier one in database 1. Finalizing first avoids it |
+
+The session checks the level once, before it sends a request, but the delegate goes on retrying it. I found that by asking what a deleted test had protected.
+
+## By reading
+
+The guard for overdue writes looked at a part only as it arrived. A leader can then run its script again and find other keys, and that script could still be overtaken. I did not stage it. It now has a fix, and a test in the simulator.
+
+I found nothing in the cure for the order of `KEYS` in the feed, and did not try that on real processes.
