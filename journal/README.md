@@ -196,6 +196,7 @@ A few words come up everywhere:
 - [What the fixes cost the main job](cost-of-the-fixes.md)
 - [What the root cures and the new crates cost the main job](cost-of-the-cures.md)
 - [Checks that had been loosened](stricter-checks.md)
+- [Are the checks as strict as in 0.3.0?](review-of-changed-checks.md)
 - [A hostile client](client-check.md)
 - [A review from the operator's chair](operator-check.md)
 - [Auditing millions of bookings](booking-audit.md)

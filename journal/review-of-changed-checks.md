@@ -42,6 +42,7 @@ The first came from two changes that were each right alone. One retired the last
 | `skip:`, and scans across a removal | Expected failures became tests of what the manual says |
 | The exhaustive search | Its start has a read more, in place of heartbeats. Its bounds and properties are the same |
 | The 12 mutants | Each went with its rule |
+| Anchors that follow moved code | One had drifted to the same line in another file, and its author put it back. Of those that name a file, one more matches elsewhere, in the function that was moved |
 | CI | Every step is there, with the same seeds and durations |
 
 ## Tests that had not been seen to fail
@@ -64,7 +65,7 @@ The old release was the real program of 39fd952c. The links had 1 to 40 ms.
 | Transfers with tokens at level 1 or 2. The cluster is raised with a shard paused, goes back to 0.3.0, comes again, and is finalized with a shard cut off | In three runs, all 7,969 resends fitted their first answers, and no money was lost |
 | An addition of one shard against one of two, on mixed releases, as a leader dies | In five races the loser added nothing |
 | Moves of scattered ranges under load, each with a killed leader, beside a following backup | In 25 moves and 28,068 increments no reply was wrong, and the restore matched |
-| A `FLUSHALL` in flight while the upgrade is finalized | **It emptied only database 0,** in three runs of three. It erased a later write there, and kept an earlier one in database 1. Finalizing first avoids it |
+| A `FLUSHALL` in flight while the upgrade is finalized | **It emptied only database 0,** in three runs of three. It erased a later write there, and kept an earlier one in database 1. Finalizing first avoids it. [It is open](bugs/flushall-across-finalize.md) |
 
 The session checks the level once, before it sends a request, but the delegate goes on retrying it. I found that by asking what a deleted test had protected.
 
