@@ -37,11 +37,14 @@ class Queue:
     work: Command
     database: int = 1
     survives_lost_replies: bool = False
+    # On database 0, what comes before the queue's name in the key that its workers wait at.
+    prefix: str = ""
 
 
 CELERY_WORKER = "-m celery -A python_jobs worker --concurrency 2 -Q"
 QUEUES = {
     "bullmq": Queue("node", ["node", "bullmq.js", "add"], ["node", "bullmq.js", "work"], 1, True),
+    "bullmq-on-0": Queue("node", ["node", "bullmq.js", "add"], ["node", "bullmq.js", "work"], 0, True, "{bull}:"),
     "celery": Queue(PYTHON, [PYTHON, "python_jobs.py", "celery"], [PYTHON, *CELERY_WORKER.split()]),
     "consumer-group": Queue(PYTHON, [PYTHON, "stream_jobs.py", "add"], [PYTHON, "stream_jobs.py", "work"], 0, True),
     "rq": Queue(PYTHON, [PYTHON, "python_jobs.py", "rq"], [PYTHON, "-m", "rq.cli", "worker"]),
@@ -118,7 +121,7 @@ class Stage(contextlib.ExitStack):
 
 def runs_every_job_through_the_death_of_the_leader(cluster: Any, framework: str) -> None:
     queue, name = QUEUES[framework], uuid.uuid4().hex
-    with Stage(cluster, name, queue.database) as stage:
+    with Stage(cluster, queue.prefix + name, queue.database) as stage:
         nodes = stage.survivors[1:] + [stage.leader] * queue.survives_lost_replies
         workers = [stage.start([*queue.work, name], node) for node in nodes]
         producer = stage.start([*queue.add, name], stage.survivors[0])
@@ -137,7 +140,7 @@ def runs_every_job_through_the_death_of_the_leader(cluster: Any, framework: str)
 def loses_no_job_in_an_outage(cluster: Any, framework: str) -> None:
     """One worker's node is all that is left of the queue's shard. No program may exit, or be refused."""
     queue, name = QUEUES[framework], uuid.uuid4().hex
-    with Stage(cluster, name, queue.database) as stage:
+    with Stage(cluster, queue.prefix + name, queue.database) as stage:
         victims = [stage.leader, stage.survivors[0]]
         workers = [stage.start([*queue.work, name], node) for node in stage.survivors[1:]]
         producer = stage.start([*queue.add, name], stage.survivors[-1])

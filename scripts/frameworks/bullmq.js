@@ -3,7 +3,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Queue, Worker } from "bullmq";
 
 const [role, name] = process.argv.slice(2);
-const options = { connection: { url: process.env.SKEIN_URL } };
+const url = process.env.SKEIN_URL;
+// On database 0, a tag keeps the queue on one shard.
+const options = { connection: { url }, ...(url.endsWith("/0") && { prefix: "{bull}" }) };
 
 if (role === "work") {
   // A job whose reply was lost counts as stalled after these times, and runs again.
