@@ -193,6 +193,7 @@ A few words come up everywhere:
 - [An independent check by models](independent-check.md)
 - [The list of promises](promise-list.md)
 - [The check of the promises](promise-check.md), and [the earlier ones](promise-check-earlier.md)
+- [A check of the cures after 0.3.0](checking-the-cures.md)
 - [What the fixes cost the main job](cost-of-the-fixes.md)
 - [What the root cures and the new crates cost the main job](cost-of-the-cures.md)
 - [Checks that had been loosened](stricter-checks.md)
