@@ -436,6 +436,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A block was refused once if a move separated the keys of its `PTTL`s](move-separates-two-pttls.md)
 - [A `WATCH` of a missing key failed as too old after a move](move-ages-a-watch.md)
 - [A long line of contended scripts is refused](long-line-of-scripts-is-refused.md)
+- [The order of two lines sent a hot sale to the line](last-write-sends-a-hot-script-to-the-line.md)
 - [A full shard refuses some scripts that only read it](full-shard-refuses-a-reading-script.md)
 - [A script that gave a short lifetime and read it back was always refused](script-with-a-short-lifetime-never-finds-its-time.md)
 - [Some scripts that read a lifetime could never commit](script-never-finds-its-time.md)

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use skein_data::script::{Expected, Turn, put_endings_at, seen_keys};
-use skein_data::{Cost, Key, Op, SlotMap, Step, Transaction, Write};
+use skein_data::script::{Turn, put_endings_at, seen_keys};
+use skein_data::{Cost, Key, SlotMap, Step, Transaction, Write};
 
 use super::Execution;
 use super::read_cache::ReadCache;
@@ -46,12 +46,6 @@ pub(super) struct Contention {
     writes_elsewhere: Option<(usize, u64)>,
 }
 
-/// The keys whose changes make `run` stale. Those of writes whose replies it has dropped do not.
-fn decisive_keys(run: &Run) -> impl Iterator<Item = &Key> {
-    let depends = |step: &&Step| matches!(&step.op, Op::Expect(expected) if *expected != Expected::Success);
-    run.steps.iter().filter(depends).map(|step| &step.key)
-}
-
 impl Contention {
     fn is_hot(&self, key: &Key) -> bool {
         self.changed.contains(key) || self.recalled.contains_key(key)
@@ -60,7 +54,7 @@ impl Contention {
     /// A key of the only shard on which `run` has seen hot keys. A turn protects its own shard, and mostly the others too.
     fn decider<'a>(&self, run: &'a Run, slots: &SlotMap) -> Option<&'a Key> {
         let turn_shard = self.turn.as_ref().map(|turn| slots.shard_of(&turn.key));
-        let hot = decisive_keys(run).filter(|key| self.is_hot(key));
+        let hot = run.decisive_keys().filter(|key| self.is_hot(key));
         let mut hot = hot.map(|key| (key, slots.shard_of(key)));
         let is_protected = |shard| self.has_failed_in_turn && Some(shard) == turn_shard;
         let (key, shard) = hot.find(|(_, shard)| !is_protected(*shard))?;
@@ -104,7 +98,7 @@ impl Contention {
             .next()
             .is_some_and(|first| conflicts >= CONFLICTS_BEFORE_TURN || shards.any(|it| it != first));
         if !self.changed.is_empty()
-            && let Some(key) = decisive_keys(run).find(|key| self.changed.contains(key))
+            && let Some(key) = run.decisive_keys().find(|key| self.changed.contains(key))
             && let Some((eval, hot)) = program.scripts().next().zip(host.hot_keys())
         {
             hot.note_loss(key, eval.sha1, host.monotonic_us());
@@ -112,12 +106,13 @@ impl Contention {
         if self.turn.is_none() && !(self.changed.is_empty() && self.recalled.is_empty()) && run.writes() {
             let (eval, hot, now_us) = (program.scripts().next()?, host.hot_keys()?, host.monotonic_us());
             let key = if is_starved {
-                let key = decisive_keys(run)
+                let key = run
+                    .decisive_keys()
                     .find(|key| self.changed.contains(key) || hot.recall(key, now_us).is_some())?;
                 hot.note_turn(key, eval.sha1, now_us);
                 key
             } else {
-                decisive_keys(run).find(|key| self.is_hot(key) && hot.needs_turn(key, eval.sha1, now_us))?
+                run.decisive_keys().find(|key| self.is_hot(key) && hot.needs_turn(key, eval.sha1, now_us))?
             };
             if conflicts < CONFLICTS_BEFORE_LAST_RESORT
                 && hot.keys_lost_at(eval.sha1, now_us) > MAX_KEYS_WITH_LINES
@@ -142,7 +137,7 @@ impl Contention {
     /// A node soon lets a script try a decider again, unless its runs keep writing other things on other shards.
     fn keep_line_if_needed(&mut self, run: &Run, program: &Transaction, host: &dyn ScriptHost) -> Option<()> {
         let (key, slots, read) =
-            (&self.turn.as_ref()?.key, host.slot_map(), BTreeSet::from_iter(decisive_keys(run)));
+            (&self.turn.as_ref()?.key, host.slot_map(), BTreeSet::from_iter(run.decisive_keys()));
         let is_elsewhere = |step: &&Step| {
             step.op.writes() && !read.contains(&step.key) && slots.shard_of(&step.key) != slots.shard_of(key)
         };
@@ -213,7 +208,8 @@ impl Execution {
             return (!has_guessed && is_worthwhile && run.reads_one_shard(slots)).then(Box::default);
         };
         let shard = slots.shard_of(&key);
-        let elsewhere: BTreeSet<_> = decisive_keys(run)
+        let elsewhere: BTreeSet<_> = run
+            .decisive_keys()
             .chain(seen_keys(&run.steps).filter(|key| self.read_cache.has(key)))
             .filter(|&key| slots.shard_of(key) != shard)
             .collect();

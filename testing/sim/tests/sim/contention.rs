@@ -15,7 +15,7 @@ const TWO_COUNTERS: &str =
 /// Buyers who each send their next order as soon as the last is answered.
 struct Crowd {
     cluster: TestCluster,
-    source: &'static str,
+    source: String,
     /// The nodes that take their orders.
     delegates: &'static [&'static str],
     /// Each buyer's open order, and when it was sent.
@@ -25,13 +25,14 @@ struct Crowd {
 }
 
 impl Crowd {
-    fn new(source: &'static str, buyers: usize, preparation: &str) -> TestResult<Self> {
+    fn new(source: &str, buyers: usize, preparation: &str) -> TestResult<Self> {
         let mut cluster = TestCluster::new(settings(3))?;
         for buyer in 0..buyers {
             cluster.ask("s0a", &preparation.replace("wallet", &wallet(buyer)))?;
         }
         cluster.run(20 * DELAY_US + buyers as u64 * DELAY_US)?;
-        let mut crowd = Self { cluster, source, delegates: &NODES, open: Vec::new(), answers: Vec::new() };
+        let mut crowd =
+            Self { cluster, source: source.into(), delegates: &NODES, open: Vec::new(), answers: Vec::new() };
         crowd.open = (0..buyers).map(|buyer| crowd.order(buyer)).collect::<TestResult<_>>()?;
         Ok(crowd)
     }
@@ -41,7 +42,7 @@ impl Crowd {
         let is_up = |name: &&str| node(name).is_ok_and(|id| self.cluster.world.status(id).is_some());
         let delegate =
             self.delegates.iter().copied().cycle().skip(buyer).find(is_up).ok_or("no node is up")?;
-        Ok((self.cluster.eval(delegate, self.source, &keys)?, self.cluster.world.now_us()))
+        Ok((self.cluster.eval(delegate, &self.source, &keys)?, self.cluster.world.now_us()))
     }
 
     fn run(&mut self, delays: u64, orders_again: bool) -> TestResult {
@@ -103,6 +104,34 @@ fn a_hot_shard_serves_any_number_of_buyers_in_a_few_delays() -> TestResult {
         }
     }
     Ok(())
+}
+
+/// The last two lines drop their replies, and write to the wallet's shard and to shard 1. In line, about 50 would be sold.
+#[test]
+fn a_sale_is_decided_last_in_any_order_of_its_lines() -> TestResult {
+    let lines = [
+        "local seat = redis.call('INCRBY', KEYS[1], 1)",
+        "redis.call('REQUIRE', KEYS[2], 'GE', 3) redis.call('ADD', KEYS[2], -3)",
+        "redis.call('RPUSH', KEYS[2] .. 'bookings', 'order')",
+        "redis.call('HSET', KEYS[3] .. KEYS[2], 'state', 'paid')",
+    ];
+    let choices = (0..256).map(|number: usize| [0, 2, 4, 6].map(|shift| (number >> shift) % 4));
+    let mut slow = Vec::new();
+    for order in choices.filter(|order| (0..4).all(|line| order.contains(&line))) {
+        let source = order.map(|line| lines[line]).join(" ") + " return seat";
+        // The first node leads the hot shard, and may run a script again before it sends it.
+        for delegates in [&NODES[..], &NODES[..1]] {
+            let mut crowd = Crowd::new(&source, 27, "set wallet 900")?;
+            crowd.delegates = delegates;
+            let crowd = crowd.sell(100, 400)?;
+            let sold = crowd.answers.len();
+            let [turns, decided] = [Mark::AwaitedTurn, Mark::DecidedLast].map(|mark| crowd.times(mark));
+            if turns > 0 || decided == 0 || sold < 300 {
+                slow.push((order, delegates.len(), sold, turns, decided));
+            }
+        }
+    }
+    ensure(slow.is_empty(), slow)
 }
 
 #[test]
