@@ -170,6 +170,7 @@ A few words come up everywhere:
 - [Proving that stock clients book exactly once](stock-clients.md)
 - [Scripts](scripts.md)
 - [Contended scripts: deciders and turns](contended-scripts.md)
+- [Hot sales as applications write them](hot-sales.md)
 - [Needless refusals: offers, dropped replies and voting last](needless-refusals.md)
 - [Loops over unknown keys](reading-loops.md)
 - [The Lua sandbox](lua-sandbox.md)
