@@ -26,6 +26,7 @@ A few words come up everywhere:
 - [A read in two delays, and why no rate holds at 5 ms](witnesses.md)
 - [Convoys](convoys.md)
 - [Which messages should cross between shards, and who should carry them?](carrying-packets.md)
+- [What is the least wait that these machines allow?](null-relay.md)
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)
 - [Surges at a busy leader](surges.md)
