@@ -1,5 +1,7 @@
 # A thousand nodes
 
+Status: a record of measurements.
+
 **Problem.** Nothing in Skein should cost more because the cluster is large. 333 shards of 3 replicas on one machine show
 whatever does.
 

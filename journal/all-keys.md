@@ -1,5 +1,7 @@
 # Commands on all keys
 
+Status: current. A flush now drops the tables of [one database or of all](databases.md).
+
 Numbers are from one shard of three replicas with 1 ms of delay on every link, on a shared and overloaded machine.
 
 ## `FLUSHALL`

@@ -1,5 +1,7 @@
 # A backlog must drain
 
+Status: current, but its time limits were replaced by [one deadline](deadlines.md).
+
 **Problem.** With hot guarded counters, or reads across shards, one shard that was down for a second took the cluster down for good
 ([the baseline](transfer-workloads.md)). A transaction that waits at one key holds its others, so a backlog at the leaders is a chain of
 votes across shards. It drained one message delay at a time, while resends, chases and scans of the backlog grew faster than that.

@@ -1,5 +1,7 @@
 # Backups, restores and exports
 
+Status: current.
+
 ## The problem
 
 The only backup stopped every node. A mistaken `FLUSHALL` was permanent, and the wallets could not be summed at one moment. Going back to copies of the folders also gave one cluster

@@ -1,5 +1,7 @@
 # The baseline
 
+Status: a record of measurements.
+
 Every later result is set beside this one: commit `af4488e`, started with `--delivery total-order --delay 1ms`.
 That is the plain protocol, in which every two transactions conflict. Servers and `skein bench` are both of
 that commit.

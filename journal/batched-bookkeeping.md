@@ -1,9 +1,11 @@
 # Bookkeeping by the batch
 
+Status: current for direct requests. Bundles were rejected.
+
 **Problem.** The busiest leader's event loop caps 8 × 3 at about 170,000 bookings a second. The plan was one multicast for all of a turn's transactions
 with the same destinations, which [the last pass](leaders-loops.md#not-built) had only estimated.
 
-This is that loop at 100,000 a second, from 3,800 samples with call stacks, grouped by hand.
+This is that loop at 100,000 a second, from 3,800 samples with call stacks, grouped by a model.
 
 | Work | Share |
 | --- | --- |

@@ -1,5 +1,7 @@
 # What a booking costs below the replica
 
+Status: current.
+
 **Problem.** Over three replicas, a booking took about 36 µs in the appliers, 10 to 21 in the log writers and 10 to 14 in flushes, where the data work alone needs 7. The aim was 22 for all three.
 
 **That is missed by far.** In runs of 55 s the three together fell from about 76 µs to 61, and the frontends, which look keys up too, from 40 to 35. A stall of the log was found on the way.

@@ -1,5 +1,7 @@
 # The benchmark's exact definitions
 
+Status: a record of 0.1.0. [The manual](../docs/benchmark.md) has today's benchmark.
+
 These are the rules by which `skein bench` drew its traffic, injected faults and audited at 4ed77cb2. [The manual](../docs/benchmark.md) has the booking and the commands.
 
 #e run, so one cluster can serve run after run.

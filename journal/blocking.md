@@ -1,5 +1,7 @@
 # Blocking commands
 
+Status: current.
+
 ## The problem
 
 Every job queue that we tried failed at its first `BRPOP`, `BLMOVE` or `BZPOPMIN`. Redis hands an element to a waiter inside the push. Here the waiter is on another node, and either node may die.

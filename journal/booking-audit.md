@@ -1,5 +1,7 @@
 # Auditing millions of bookings
 
+Status: current.
+
 **The problem.** A minute at the target rate is nine million bookings. A general checker of histories cannot take that many,
 and checking only the final sums misses stale reads and false declines, which leave no trace in the data.
 

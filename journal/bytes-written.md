@@ -1,5 +1,7 @@
 # Halving the bytes written
 
+Status: current.
+
 **Problem.** A booking was to cost the disks half of what it had. [Compression](space.md#bytes-written) gave 19%, and that was the one goal that
 [our engine](engine-comparison.md) missed.
 

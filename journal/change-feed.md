@@ -1,5 +1,7 @@
 # The change feed
 
+Status: current.
+
 ## The problem
 
 A booking reached other services only through an outbox, and nothing could be backed up online. Both need every change of all shards in one serial order, at no cost to a cluster that wants neither.

@@ -1,5 +1,7 @@
 # What changed before 0.1.0
 
+Status: a record of the builds before 0.1.0.
+
 These are the changes that users would notice in the builds up to 4ed77cb2. [The changelog](../CHANGELOG.md) has the upgrade steps, and later releases.
 
 ## Added

@@ -1,5 +1,7 @@
 # Pub/sub
 
+Status: current, and continued by [counting the subscribers of all nodes](counting-subscribers.md).
+
 ## The problem
 
 Celery, RQ, socket.io and Redisson need `PUBLISH` and `SUBSCRIBE`. Celery publishes in a block and Redisson in a script, so a message must go out exactly when its transaction takes effect. Nothing may be central,

@@ -1,5 +1,7 @@
 # The fixed cost of a shard
 
+Status: current.
+
 **Problem.** A shard pays for its turns and rounds [at any load](pacing.md), so 60 × 3 on one machine missed its bound at 80,000 bookings a second.
 
 Unless they say otherwise, runs lasted 10 s with 1 ms links, beside their controls, on 32 cores with 100 to 160 runnable threads. CPU is in µs for a booking, and waits are in ms. All audits were clean.

@@ -1,5 +1,7 @@
 # A hostile client
 
+Status: a record of a model's review.
+
 A review of scripts, logged verdicts, token lifetimes and metered replies by a model that wrote none of them. Each suspicion from reading the
 code became an experiment on real processes: 3 × 3 with `memory` at 256 MiB unless it says otherwise, on a shared machine at a load of 80 to 130.
 A **wait** is the longest that a bystander took for an `INCR`, sent every 20 ms to a node of each shard. With no attack it was 6 to 14 ms.

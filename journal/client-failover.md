@@ -1,5 +1,7 @@
 # How the client follows a failover
 
+Status: current.
+
 **The problem.** A shard has a new leader some 20 ms after a kill and 170 ms after a pause. A client with the usual
 timeout for each request either waits far longer than that, or, with a short timeout, resends thousands of requests
 to a leader that was only busy. And whatever it does, its caller must learn whether a write happened.

@@ -1,5 +1,7 @@
 # One budget for clients' memory
 
+Status: current.
+
 ## The problem
 
 `clients_that_together_hold_too_much_are_dropped` failed once on an overloaded machine. It has 45 connections hold 7 MB each, against a budget of 256 MiB, and expects 30 to 38 to be left. Three copies at a time, on six cores that

@@ -1,5 +1,7 @@
 # Lists, sets and sorted sets
 
+Status: current.
+
 ## The problem
 
 A booking service could not page through a user's bookings or keep a waiting list. The new types had to meet the same terms as

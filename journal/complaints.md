@@ -1,5 +1,7 @@
 # A leader that only other shards cannot reach
 
+Status: current.
+
 **The problem.** Followers replace a leader that they do not hear, and a leader steps down when they do not answer. Neither
 happens if the broken links all lead to other shards. In the simulator, with complaints switched off, a transaction across such a
 leader's shard was refused as unreachable, and nothing ever changed that.

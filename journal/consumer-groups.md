@@ -1,5 +1,7 @@
 # Consumer groups
 
+Status: current.
+
 ## The problem
 
 [Streams](streams.md) had no groups, so a worker had to keep its own last id, and `skein import` stopped at any Redis that used them. Three things made them hard. A group whose workers forget `XACK`

@@ -1,5 +1,7 @@
 # Contended scripts: deciders and turns
 
+Status: current, and continued by [offers](needless-refusals.md) and the plan for [hot sales](hot-sales.md).
+
 ## The problem
 
 A booking that drew a ticket from a hot key and charged a wallet on another shard [starved](bugs/popular-event-starves-its-buyers.md): about 150 a second on 1 ms links, against 3,700 without the draw.

@@ -1,5 +1,7 @@
 # Convoys
 
+Status: current.
+
 **Problem.** Under total order, a paused leader at 8 × 3 stopped everybody: the cluster committed 6 bookings in the first 100 ms instead of
 410, and bystanders waited over 50 ms for 1.7 s ([baseline.md](baseline.md)). One hot counter brought it to 76 bookings a second.
 

@@ -1,5 +1,7 @@
 # What a transaction may cost
 
+Status: current.
+
 ## The problem
 
 Every bound in a node counted bytes of log or of input. But `EXPIRE` on a string of 1 MiB is 30 bytes in the log, and a megabyte in the

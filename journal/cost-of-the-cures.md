@@ -1,5 +1,7 @@
 # What the root cures and the new crates cost the main job
 
+Status: a record of measurements.
+
 [Founders](founders.md), [stamps](stamps.md), [one moment](one-moment.md), the new `REQUIRE` and [the multicast crate](multicast-crate.md) were each measured alone, but on a machine with a load
 of 50 or more. This compares all of them together, at bbb00fe7, with 4ed77cb2 on a quiet machine of 32 cores. The release builds took turns, four runs each, on fresh data. A sync took 0.8 ms.
 

@@ -1,5 +1,7 @@
 # What the fixes cost the main job
 
+Status: a record of measurements.
+
 499dc03, before [the fixes](bugs), and 8c9a881, after nearly all of them, ran in turn on one machine of 32 cores (AMD EPYC) that ran nothing else, three times each. Nothing was tuned.
 
 ```sh

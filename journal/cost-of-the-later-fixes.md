@@ -1,5 +1,7 @@
 # What the fixes after 0.2.0 cost a booking
 
+Status: a record of measurements.
+
 Four fixes added work to every booking: a match for each command, for [its turn](bugs/commands-use-state-before-their-turn.md); passes over the steps, for [saved answers](bugs/finalize-scrambles-a-saved-answer.md)
 and [counts of subscribers](bugs/contended-script-counts-no-subscribers.md); and a flag for [forced shards](bugs/forced-shard-serves-slots-that-it-gave-away.md). They were measured only together.
 

@@ -1,5 +1,7 @@
 # Counting every replica
 
+Status: current.
+
 **Problem.** Seventeen sequences lost an acknowledged write, served a stale read, or left a sound majority waiting with no way out. Many had one bad disk or none, and every
 statement in them was true. Each has a file in [`bugs/`](bugs). Ten came from three shortcuts that let a shard serve beside a dead or hung replica:
 

@@ -1,5 +1,7 @@
 # Counting the subscribers of all nodes
 
+Status: current.
+
 ## The problem
 
 `PUBLISH` and `PUBSUB` counted only their own node's subscribers, although the ordinary port claims to be one server. socket.io's adapter asks `PUBSUB NUMSUB` how many servers must answer.

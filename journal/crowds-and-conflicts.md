@@ -1,5 +1,7 @@
 # Crowds, conflicting scripts, and the burst after a failover
 
+Status: current.
+
 **Problem.** After [one age and one deadline](deadlines.md), four things were still wrong. Figures are from `skein sim --load` unless they say otherwise.
 Reshuffling a run's random numbers moves a mean recovery by about 80 ms and changes which seeds miss, so smaller differences mean nothing.
 

@@ -1,5 +1,7 @@
 # Numbered databases
 
+Status: current.
+
 The usual settings of Rails, Django and Celery select database 1 or 2, and Skein had only database 0. Job queues also work best on one shard, which took a `{tag}` in every key.
 So databases 1 to 15 now exist, each in one slot.
 

@@ -1,5 +1,7 @@
 # A time that agrees with the order
 
+Status: partly replaced: [one moment](one-moment.md) took the place of the holds, and the manual now [promises when a TTL starts](promises-instead-of-cures.md).
+
 This replaces what [expiry](expiry.md) says of a transaction's time.
 
 ## The problem

@@ -1,5 +1,7 @@
 # One age and one deadline
 
+Status: partly replaced by [Crowds and conflicts](crowds-and-conflicts.md). On databases 1 to 15, a refused request is now [sent again](waiting-in-outages.md).
+
 **Problem.** A healthy cluster refused a fixed crowd: 256 clients that each had one `MSET` of the same two keys under way. A hot `INCR` beside a cold wallet stopped at a third of what the
 leader could do. And some load runs never recovered. A request had three clocks (in the line, at a window, at the leader), and three rules each decided whether a queue was standing.
 

@@ -1,5 +1,7 @@
 # A replica with no room for a snapshot
 
+Status: current.
+
 ## The problem
 
 The cluster test `nothing_that_a_full_shard_accepts_uses_up_its_reserve` failed now and then on a crowded machine. A full shard keeps only 1 MiB of log for a replica that lags, so a

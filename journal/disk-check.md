@@ -1,5 +1,7 @@
 # A review: failing disks during elections
 
+Status: a record of a model's review.
+
 [Judging health by progress](progress.md) added several guards. This review read them for cases in which they fire wrongly, twice or
 during an election, and tried each suspicion on real processes. It found four bugs. All stopped a shard or a replica, and none gave a wrong answer.
 

@@ -1,5 +1,7 @@
 # Several doors, and clients with many connections
 
+Status: replaced by [One way to run](one-way-to-run.md), and then by [frontends that move between threads](shared-frontend-threads.md).
+
 *Some or all of what this entry chose was removed later: see [One way to run](one-way-to-run.md).*
 
 **Problem.** At 90,000 bookings a second the busiest leader's one door was 75 to 80% busy. And a plain client, with one booking in flight on each

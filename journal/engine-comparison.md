@@ -1,5 +1,7 @@
 # Our engine against RocksDB and fjall, at 200 million keys
 
+Status: a record of measurements. The engine that it chose is still in use.
+
 **Problem.** The case for [an engine of our own](storage-engine.md) rested on 30 s with ten million keys. The test that it was set: it stays only if whole nodes
 hold a rate at least 25% higher than on the best existing engine at 200 million keys, and if it meets five goals for repair, faults, space, density and bytes written.
 

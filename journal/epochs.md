@@ -1,5 +1,7 @@
 # A node that runs twice
 
+Status: current.
+
 **The problem.** Recovery took the replica's former process to be dead. A [review](operator-check.md) started a second `s0a` beside the first. It recovered, and acked a write
 with `s0c`. The first had never restarted, so it later voted without a fence and without that write, which was lost. Dialling one's own address at a start finds only a process that answers there.
 

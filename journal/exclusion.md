@@ -1,5 +1,7 @@
 # Restarting while a peer is dead
 
+Status: rejected after it was built, and replaced by [counting every replica](counting-every-replica.md).
+
 **This design was removed, because it lost commits.** [Counting every replica](counting-every-replica.md) shows that no such design can be safe. Older entries of this journal still mention it.
 
 A replica that starts waits for its peers, because its own disk may be an old copy. So with one server dead, a restart of another stops the shard. We reasoned that the dead peer matters only

@@ -1,5 +1,7 @@
 # Expiry
 
+Status: partly replaced by [the shard's time](shard-time.md), [dates](dating.md) and [the promise of when a TTL starts](promises-instead-of-cures.md).
+
 ## The problem
 
 A seat hold must end once and for everybody, through failovers and wrong clocks, and its space must come back. Strings

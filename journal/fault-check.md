@@ -1,5 +1,7 @@
 # Checking real processes under faults
 
+Status: current.
+
 ## The problem
 
 The simulator runs the protocol, but not the sockets, threads, files or the RESP door. `skein check` covers

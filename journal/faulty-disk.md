@@ -1,5 +1,7 @@
 # The real log and store on a faulty disk
 
+Status: current.
+
 **Problem.** The simulator stores into a map, and the crash tests only killed a process, which loses nothing that was not synced. No test would have noticed a missing sync.
 
 ## How

@@ -1,5 +1,7 @@
 # Every file says whose it is
 
+Status: current.
+
 **Problem.** An outside test stopped a cluster, copied another shard's `store/` over one follower's, and started it. The store's checkpoint had a later
 ballot than any log, so the follower took it for a snapshot that it had installed just before a crash, and reset its log to it. It then had the most recent
 log, and both sound replicas copied it. Only the folder had an `identity` file, and only the log had an origin.

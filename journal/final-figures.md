@@ -1,5 +1,7 @@
 # The figures of 0.2.0 on one machine
 
+Status: a record of measurements.
+
 One fresh virtual machine with 32 cores (AMD EPYC) ran 4ed77cb2 (`old`) and 459ddea8 in turn, three times, each with its own load generator. `opt` is `scripts/build-optimized`, and `plain` a release build.
 A few fixes followed that commit, and were not measured. The rates were chosen beforehand, and this page has every run. Every audit was clean.
 

@@ -1,5 +1,7 @@
 # Restarting one of five while another is down
 
+Status: partly replaced by [one rule for every size of shard](rollback-tolerance.md).
+
 **The problem.** A restarted replica waited for all its peers. So a shard of five, which commits with two replicas down, could
 not take a replica back while one was. With one server dead, two restarts stopped it, where the extra replicas were bought for
 exactly that case.

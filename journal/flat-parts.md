@@ -1,5 +1,7 @@
 # A part as one flat buffer
 
+Status: rejected, since it gained nothing overall. The code is in [a patch](patches/flat-parts.patch).
+
 **Problem.** A part is built as a vector of steps, split, encoded, passed to the leader's loop, and decoded again by each applier. The loop waits mostly for cache misses, and the busiest one caps the cluster.
 One flat encoding was estimated to halve the frontends and take a quarter off the loops. [An earlier entry](flat-path.md) argued against it without building it.
 

@@ -1,5 +1,7 @@
 # From the parser to the log
 
+Status: current. The flat encoding was [built later, and rejected](flat-parts.md).
+
 **Problem.** Frontends took 32 to 40 µs of a booking's 211, 60 as a script, and 85 with stock clients. The plan was one flat encoding, with
 steps as views into a buffer, so that a part would not be built, split, encoded, decoded and dropped. I did not build that, and this says why. [It was built later](flat-parts.md), and tied.
 

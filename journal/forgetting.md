@@ -1,5 +1,7 @@
 # Forgetting, without trusting a clock
 
+Status: partly replaced: [the shard's time](shard-time.md) no longer follows the wall clock, and [a token's TTL counts from its outcome](token-lifetimes.md).
+
 **Problem.** A shard must remember how each transaction ended, or a late duplicate runs twice and another shard that
 asks about it late (*chases* it) is told that something which committed was refused. At 50,000 a second it cannot remember for long. And clocks may jump by an hour.
 

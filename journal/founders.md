@@ -1,5 +1,7 @@
 # The config names each shard's founders
 
+Status: current.
+
 **Problem.** [The resumable bootstrap](origins.md) inferred which folders may start a shard from those same folders. Four rounds of patches narrowed what could go wrong and added
 two refusals. [One case could not be closed](bugs/two-bootstraps-that-have-both-begun.md): when every node is back on the folders of an earlier attempt, no witness of the live cluster remains.
 

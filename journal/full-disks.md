@@ -1,5 +1,7 @@
 # Full disks
 
+Status: current.
+
 ## The problem
 
 With all three disks full, `DEL` hung, although the manual said to delete keys. On three file systems of 256 MiB, eight writers all hung, and no

@@ -1,5 +1,7 @@
 # The target's size: 180 servers, and 2 TB
 
+Status: a record of measurements.
+
 These questions were written down before any machine was borrowed. One machine cannot answer them: 180 nodes saturate its cores at half the rate, and its disk holds a hundredth of three copies of 2 TB.
 
 1. What doubled the tail on 180 servers? Neither [the model nor 30 servers](noisy-fleet.md) show it, so no smaller cluster will do. Neither predicts the goal of 35 ms.

@@ -1,5 +1,7 @@
 # Pinning the formats
 
+Status: current.
+
 ## The problem
 
 Postcard writes no names, so the order of variants and fields is the format. A model review swapped `Op::Exists` with `Op::Delete`, and all 361

@@ -1,5 +1,7 @@
 # Hashes
 
+Status: current.
+
 ## The problem
 
 A field must be updated without rewriting its hash. But certifying sees a shard only through `get(key)`, everything that

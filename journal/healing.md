@@ -1,5 +1,7 @@
 # Healing without an operator
 
+Status: current.
+
 **The problem.** Nothing replaced a dead server, and its shard stayed one reboot from stopping. `skein replace` in a loop would not do. Its checks look at one moment from one place, so two healers could each pass them for a different replica.
 A replaced server can never rejoin, and each successor needs both peers, so that shard would never serve again. Somebody also had to copy a key and a config to the new server.
 

@@ -1,5 +1,7 @@
 # Hops, batches and leaders on 180 servers
 
+Status: a record of measurements.
+
 **Problem.** At 32a0366c, 180 two-core servers took 157,000 bookings a second with a median of 24 and a cross-shard p99 of 118. The leaders' machines were 11% busy.
 Waits are in ms, and CPU is the servers' µs for a booking.
 

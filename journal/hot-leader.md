@@ -1,5 +1,7 @@
 # The busiest leader's one thread
 
+Status: current.
+
 **Problem.** At 8 shards one shard is home to 31% of the bookings, and one thread of its leader orders them all. With
 conflict-aware delivery, that thread was 80 to 90% busy at 60,000 bookings a second while most of the machine idled. At the end
 it is still the limit. This is the record of pushing it from about 50 µs for each of its bookings to about 27.

@@ -1,5 +1,7 @@
 # Idle shards
 
+Status: current.
+
 **Problem.** 999 idle nodes on one machine took 8.5 to 9.4 cores, and each reserved 80 MB of disk, so `skein up --shards 333` filled the disk.
 The aim is 3 cores and 5 GB, without a slower failover for the first request.
 

@@ -1,5 +1,7 @@
 # `skein import`
 
+Status: current.
+
 ## The problem
 
 Existing data had no way in. `redis-cli --pipe` was refused midway on a starved machine without saying where, and sending it again doubles lists.

@@ -1,5 +1,7 @@
 # An independent check by models
 
+Status: a record of a model's check.
+
 The simulator, `skein check` and the booking audit were written beside the code that they judge, and share its types
 and its ideas. So a model's independent check took the promises from the documents, and wrote its own client and judge before
 reading any source. It uses raw sockets and the public commands only, and is not part of this repository. Afterwards it

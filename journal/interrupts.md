@@ -1,5 +1,7 @@
 # Bursts on the busiest shard, and the core that takes the interrupts
 
+Status: current. It was removed for a time, and then [restored](#restored).
+
 *Some or all of what this entry chose was removed later: see [One way to run](one-way-to-run.md).*
 
 **Problem.** After the [second pass](hot-leader.md) the busiest leader's loop did a third less work, and the rate that held at 8 × 3 hardly moved: from 75,600

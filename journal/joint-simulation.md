@@ -1,5 +1,7 @@
 # The real log and store inside the simulator
 
+Status: current.
+
 ## The problem
 
 Outside testing stopped a shard in three ways while it had two healthy replicas: one full disk, a crash with a flipped bit, and a hung disk on a shard that was only read.

@@ -1,5 +1,7 @@
 # The seeds that still failed, and other known stalls
 
+Status: a record of fixes. The exclusion that it mentions was [removed](counting-every-replica.md).
+
 The [long sweeps](joint-simulation.md#the-long-sweeps) left three failing seeds. A seed replays only at one commit: 9094237 already passed at dc6375a, with its bug intact. So each
 case now has a directed test, which we saw fail first, and a [mutant](mutants.md) that undoes the fix. To write them, directed tests can now run the real log and store
 ([`damage.rs`](../testing/sim/tests/sim/damage.rs)), each under eight schedules of the disk threads.

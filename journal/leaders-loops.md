@@ -1,5 +1,7 @@
 # The leaders' loops: fewer moves, one run, and warm caches
 
+Status: current.
+
 **Problem.** The leaders' event loops took about 60 µs for a booking at 4 × 3, and the busiest of them caps the whole cluster.
 [Two earlier passes](hot-leader.md) had left a flat profile. The aim was 25 µs.
 

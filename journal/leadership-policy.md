@@ -1,5 +1,7 @@
 # One policy for leadership transfers
 
+Status: current.
+
 **Problem.** Five files decided when a leader gives way, all through methods of `Group` and flags in `Context`. None could be tested without a cluster. Three of eight reasons for a transfer
 were counted together, and the log named none. So a run on 180 servers showed about 170 transfers a minute, and not why. Four mechanisms kept transfers from repeating:
 

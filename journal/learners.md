@@ -1,5 +1,7 @@
 # Replacing a server that is alive
 
+Status: current, but for the rules on exclusion, which was [removed](counting-every-replica.md).
+
 **The problem.** [`skein replace`](replacing-a-server.md) gave the successor the replica's place as soon as it started, with an empty disk. For a dead server that is right. For a healthy one it threw away a good copy first, and
 ran on two replicas until the new one had copied everything. An operator who killed the leader meanwhile found the shard stopped, and the old server's intact folder refused.
 

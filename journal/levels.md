@@ -1,5 +1,7 @@
 # Levels and rolling restarts
 
+Status: current, but [levels 1 and 2 no longer run](retiring-levels.md).
+
 ## Problem
 
 Every change of format stopped all nodes. The manual's loop for restarts took one node at a time, and waited for ever if any was down. Nothing showed a node's version, or that its settings differed.

@@ -1,5 +1,7 @@
 # A link thread for the busiest leader
 
+Status: current.
+
 **Problem.** Offered 150,000 bookings a second, 8 × 3 committed 137,000 and left the rest unanswered, although it commits 172,000 of 200,000. That looked like a regression, or like a rule against overload that fires too early.
 
 ## It was neither

@@ -1,5 +1,7 @@
 # A load generator that shares the machine
 
+Status: current.
+
 **The problem.** On one machine the generator competes with 24 to 180 servers for 32 cores, and must offer 150,000
 bookings a second and more without being late, since its lateness counts as waiting. It must also be able to run on
 several machines whose clocks disagree, and still be audited as a whole.

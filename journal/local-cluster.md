@@ -1,5 +1,7 @@
 # Running a cluster on one machine
 
+Status: current.
+
 ## The problem
 
 `skein up`, `fault`, `status`, the demo, the check and the tests all need the same things: start up to 999

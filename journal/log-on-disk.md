@@ -1,5 +1,7 @@
 # The log on disk, and sharing a disk
 
+Status: current.
+
 **Problem.** Every commit waits for a durable write on two replicas of each of its shards, and on one machine 24 or 180
 replicas share a disk with each other's flushes and merges.
 

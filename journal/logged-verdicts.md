@@ -1,5 +1,7 @@
 # A logged verdict stands
 
+Status: current.
+
 ## The problem
 
 An outside test stopped all three replicas of a shard with two legal commands, and they stopped again at every restart. A block tested and

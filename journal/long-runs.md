@@ -1,5 +1,7 @@
 # Stalls of the disk in long runs
 
+Status: current.
+
 **Problem.** Ten minutes of 8 × 3 at 85,000 bookings a second held, with a p99 of 34 ms. But its tail had about twenty bursts of 60 to
 470 ms, and in nearly all of them the one virtual disk held up the saves of all 24 nodes at once, for up to 335 ms. It was taking 300 to
 650 MiB/s of writes and up to 380 MiB/s of discards (ext4, no journal, `discard`).

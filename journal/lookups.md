@@ -1,5 +1,7 @@
 # Cheaper lookups
 
+Status: current.
+
 **Problem.** Looking keys up was 35 to 40% of the busiest door's time, and most of every applier's. It grows as tables pile up. A booking
 looks up two keys that do not exist and two accounts picked at random, and each asks up to a dozen runs.
 

@@ -1,5 +1,7 @@
 # The Lua sandbox
 
+Status: current.
+
 **The problem.** A script runs first on a node's event loop, with a budget of about 100,000 steps and 1 MiB, and on a worker thread
 with 100 million steps and 32 MiB if that is too little. Three things are asked of the interpreter at once:
 

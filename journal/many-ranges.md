@@ -1,5 +1,7 @@
 # A map of many ranges
 
+Status: current.
+
 ## The problem
 
 Moves cut the map into ranges, and ranges with different epochs never merge. A model that tested as an operator ended with 1,736 of them. `DBSIZE` then took 1.4 s, and `remove-shard` 158 s.

@@ -1,5 +1,7 @@
 # More data than memory
 
+Status: a record of measurements.
+
 **Problem.** At the target a replica holds 33 GB with 4 GB of memory. The busiest shard takes 6,000 bookings a second, and
 1,000 reads of an archive that is not cached, while a replica restarts or is rebuilt.
 

@@ -1,5 +1,7 @@
 # Moving slots
 
+Status: current, and continued by [A map of many ranges](many-ranges.md).
+
 ## The problem
 
 A shard's slots were fixed when the cluster was made, so a full or busy shard could not be relieved. A move must keep every promise while clients

@@ -1,5 +1,7 @@
 # The multicast in a crate of its own
 
+Status: current.
+
 ## The problem
 
 Skeen's algorithm was about 900 of the protocol's 18,567 lines, in two folders that were mostly about other things. Flow control started the proposal, and the

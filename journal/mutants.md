@@ -1,5 +1,7 @@
 # Taking the planted bugs out of the rules
 
+Status: current.
+
 ## The problem
 
 Each of 116 rules had a bug that tests could switch on, written into the rule itself: `tail <= self.log.tail() || planted(Bug::IgnorePromisedLogs)`. They are what shows that the simulator can

@@ -1,5 +1,7 @@
 # Needless refusals: offers, dropped replies and voting last
 
+Status: current.
+
 ## The problem
 
 Nine known issues were refusals by a cluster that could have answered, and seven of them were about time. I looked for one rule that would remove them all. There is none, but there were fewer causes than issues.

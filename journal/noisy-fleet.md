@@ -1,5 +1,7 @@
 # A noisy fleet on one machine
 
+Status: a record of measurements.
+
 **Problem.** On 180 two-core servers, 0.1.0 had a cross-shard p99 of 101 ms and about 170 changes of leader a minute. No run on one machine showed either.
 
 **Where it stands.** `skein-lab fleet` gives about the waits of 30 real servers, but only half the p99 of the 180. A very slow leader is now left in time. Leaders change less often than in 0.1.0, but still about once a minute in each shard.

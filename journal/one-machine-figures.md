@@ -1,5 +1,7 @@
 # The figures on one machine, beside their goals
 
+Status: a record of measurements.
+
 The work on speed had the goals below, each to be shown by three runs of 60 s. Time allowed only three such runs in all, so most figures come from runs of 8 s, which flatter: they are too short for the stores to compact much.
 Four fresh virtual machines with 32 cores were used in turn, A to D. Every audit was clean. `opt` is `scripts/build-optimized`, `plain` a release build, and `old` is 4ed77cb2 with its own load generator.
 

@@ -1,5 +1,7 @@
 # One moment for each answer
 
+Status: current.
+
 ## The problem
 
 A block with `PTTL`s of two shards [could show them at different times](bugs/one-answer-shows-two-times.md). Leaders held their clocks and moved the holds to one instant of a

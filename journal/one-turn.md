@@ -1,5 +1,7 @@
 # One turn for the server and the simulator
 
+Status: current.
+
 ## Problem
 
 The server's event loop and the simulator each had their own copy of a turn: admit requests, let the replica work, decide when to wake. The copies had drifted.

@@ -1,5 +1,7 @@
 # One way to run
 
+Status: partly replaced by [pacing](pacing.md) and [frontends that move between threads](shared-frontend-threads.md). The [link thread](link-thread.md) and [avoiding interrupts](interrupts.md#restored) came back.
+
 **Problem.** A node guessed its situation from host names and core counts, and had six mechanisms that adapted to it: frontends that opened
 as needed, connections that moved between them, a thread that borrowed the peer links, an event loop that avoided the core with the disk's
 interrupts, followers that stood by, and a batching delay with two sets of constants. Each had won one measurement on one machine

@@ -1,5 +1,7 @@
 # A review from the operator's chair
 
+Status: a record of a model's review.
+
 File labels, enrollment, origins and the way back from a verdict mismatch were each tested against the recipe that prompted them. This review read
 that code and the manual afresh, and then made likely operator mistakes on real processes: deployments from `skein init` (mostly two shards of three, also of one and
 of five, two of them locked), and `skein up`. In most runs six clients incremented a counter on every shard in one transaction, and an audit checked that the

@@ -1,5 +1,7 @@
 # A profile-guided build
 
+Status: current.
+
 A booking's CPU has no hot spot: it is spread over thousands of functions on five kinds of thread. That is the case in which a compiler gains most from knowing which
 branches are taken. `scripts/build-optimized` builds a program that counts them, trains it, and builds again.
 

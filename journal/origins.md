@@ -1,5 +1,7 @@
 # Starting a shard once
 
+Status: partly replaced by [founders](founders.md).
+
 [Founders](founders.md) have since replaced the first bootstrap. The origins described here remain.
 
 **Problem.** An outside test sold a seat, moved a shard's three data folders aside, and started it. The seat read as free and was

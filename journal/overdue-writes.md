@@ -1,5 +1,7 @@
 # Keeping an old write ahead of new ones
 
+Status: current.
+
 ## The problem
 
 A write without a token must land soon or never. Its limit is checked when it is proposed, but its place in the order is the highest of its shards' proposals, and no clock bounds those.

@@ -1,5 +1,7 @@
 # Overload
 
+Status: partly replaced by [queues at the delegates](backlogs.md) and [one deadline](deadlines.md).
+
 **Problem.** Bounded queues were not enough. On a starved machine, 20 × 3 offered 30,000 bookings a second fell to **none**, and stayed
 there for a minute after the traffic had ended. One node's counters told the story: 29 elections won, 230,000 transactions inherited,
 166,000 parts sent again, and 3,644 transactions applied.

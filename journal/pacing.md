@@ -1,5 +1,7 @@
 # Pacing
 
+Status: current, with changes in [The fixed cost of a shard](cheap-rounds.md) and [on 180 servers](hops-on-180-servers.md).
+
 **Problem.** A thread napped for a third of a save, and rounds were three saves apart. But the save was timed on the event loop, so it included that loop's
 turn and nap. At 4 × 3 and 58,000 bookings a second the busiest leader's log writer took 1.2 ms, and the leader believed 3.1. The median was mostly such waits.
 And whatever saved CPU also shortened the measured save, so the batches shrank and the gain vanished.

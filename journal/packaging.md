@@ -1,5 +1,7 @@
 # Packaging
 
+Status: current.
+
 ## The problem
 
 Installing meant building from source, and copying a program and a unit to each server. There was nothing for containers or Kubernetes.

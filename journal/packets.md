@@ -1,5 +1,7 @@
 # Packets, wake-ups and syncs
 
+Status: partly replaced by [pacing](pacing.md). Clocks that are reserved ahead, and summaries of acks, stand.
+
 *Some or all of what this entry chose was removed later: see [One way to run](one-way-to-run.md).*
 
 **Problem.** With 180 nodes on one machine, a booking cost 3,490 µs at the baseline, of which its own work is about 120. The rest

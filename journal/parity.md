@@ -1,5 +1,7 @@
 # Parity in each table
 
+Status: current.
+
 **Problem.** [Repair](repair.md) needs a peer with a sound copy from the right time. One flipped bit stopped a shard if [no such peer ran](bugs/last-live-copy-damaged.md),
 and three could [stop it for good](bugs/overlapping-holes-after-crash.md). Every attempt to get more out of the peers added a rule about sequence numbers, and one lost data.
 

@@ -1,5 +1,7 @@
 # The frozen job on 180 machines: passive leaders, and fewer restarts
 
+Status: a record of measurements. Passive leaders were rejected later.
+
 Passive leaders have since been deleted, because they [left acknowledged writes locked](bugs/acknowledged-write-stays-locked-on-a-healthy-shard.md).
 
 **Problem.** In the frozen style the target was missed on separate machines, with a cross-shard p99 of 50 to 77 ms. A cross-shard booking makes ten

@@ -1,5 +1,7 @@
 # Runs of the benchmark before 0.1.0
 
+Status: a record of measurements.
+
 These are the measurements of builds before 4ed77cb2, with the worse runs too. [The manual](../docs/performance.md) has the current figures. The charts and their data are in [`data`](data), and `scripts/plot` draws them.
 
 **The comparison under [Peers](#peers) flatters Skein,** because its PostgreSQL commits each booking by itself. PostgreSQL 18 was later run with each train routed to one of 16 connections, which commits all waiting bookings

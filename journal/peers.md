@@ -1,5 +1,7 @@
 # Setting up the peers
 
+Status: current.
+
 In this entry a *peer* is a database that Skein is compared with, and not another replica.
 
 A comparison is worth something only if the other side's experts would sign it. So etcd 3.4.23 and PostgreSQL 15.18,

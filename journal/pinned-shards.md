@@ -1,5 +1,7 @@
 # Pinning each shard to a core
 
+Status: rejected. The code is in [a patch](patches/pin-cores.patch).
+
 **Problem.** At 60 × 3 on 32 cores, `schedstat` showed threads waiting for a core about as long as they ran, while a sixth of the machine was idle.
 
 [A patch](patches/pin-cores.patch) keeps a shard's three replicas on one core. **It saves about 8% of the CPU, but does not reliably shorten the tail, so it did not land.**

@@ -1,5 +1,7 @@
 # Pipelined blocks, and long pipelines
 
+Status: current. [Withdrawals](withdrawals.md) has how a pipeline's round is voted on today.
+
 This continues [Pipelined commands](pipelined-commands.md).
 
 ## The problem

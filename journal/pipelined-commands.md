@@ -1,5 +1,7 @@
 # Pipelined commands
 
+Status: current, and continued by [pipelined blocks](pipelined-blocks.md) and [withdrawals](withdrawals.md).
+
 ## The problem
 
 Commands on one connection take effect in order, and each takes a round of several message delays and a sync.

@@ -1,5 +1,7 @@
 # Placing replicas on hosts
 
+Status: current.
+
 ## The problem
 
 `skein init` has three aims: no zone may hold a shard's majority, hosts should get equal numbers of nodes, and equal

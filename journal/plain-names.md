@@ -1,5 +1,7 @@
 # Plain names, with no change of behaviour
 
+Status: current.
+
 ## The problem
 
 The code had well over a hundred private words for things that have standard names, and import cycles in most crates. [The index](README.md) has the table of old and new names.

@@ -1,5 +1,7 @@
 # Planned reboots: a peer keeps the seal
 
+Status: current.
+
 **Problem.** A reboot erases the [seal](seals.md). So while a zone was out, a kernel update on any other machine stopped its shards until somebody ran `confirm-not-restored`.
 
 ## Options

@@ -1,5 +1,7 @@
 # Reads that wait for no disk
 
+Status: current. A poll is now called a read index, and [witnesses](two-delay-reads.md) spare Skein's own client that round trip.
+
 **Problem.** Half of a booking is a read, and a read was confirmed by the leader's next round of blocks. That costs no message, which is why I
 chose it ([reads](reads.md)). But nearly every round carries a write, so the read waited for a sync that it had no use for. Worse, on a shared disk the
 rounds are kept three syncs apart. At 60 × 3 on one machine, with a sync of 2.5 ms, I reckoned that a read spent 9 ms at its leader, of which 2

@@ -1,5 +1,7 @@
 # A write is judged by its connection's progress, not by its age
 
+Status: current.
+
 ## The problem
 
 0.3.0 refused a write without a token once it had waited for 2 s in which its client sent nothing, unless the connection was named `bulk-load`.

@@ -1,5 +1,7 @@
 # Judging health by progress
 
+Status: current, but for the parts on exclusion and answers from memory, which were [removed](counting-every-replica.md).
+
 ## The problem
 
 Outside testing found three ways to stop a shard that had two healthy replicas: one full disk, a crash with one or two flipped bits, and a hung disk on a shard that

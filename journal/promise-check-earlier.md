@@ -1,5 +1,7 @@
 # The earlier checks of the promises
 
+Status: a record of a model's check.
+
 [The latest check](promise-check.md) has its own page. These are the others, newest first.
 
 ## The check at 4f91da50

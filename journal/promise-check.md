@@ -1,5 +1,7 @@
 # The check of the promises, at 8b080db8
 
+Status: a record of a model's check. [A later one](checking-the-cures.md) covers the cures after 0.3.0.
+
 This is a model's check of [the 141 promises](promise-list.md). The model wrote none of the code. **It saw no lost write or split commit on any build.**
 It found [three bugs](#what-failed), one of them a wrong answer. All three are fixed, and **nothing failed on the last build.**
 

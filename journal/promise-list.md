@@ -1,5 +1,7 @@
 # The list of promises
 
+Status: a record of what the checks were made against. [The manual](../docs/promises.md) has today's promises.
+
 This is what Skein's requirements and documents promised at commit 499dc03, listed by a model that wrote none of the code. The numbers stay fixed, so
 that every [check](promise-check.md) is made against the same list. Where the documents promised less than the requirements, the stronger promise is given,
 and the last column has the exception that the documents made then. An exception does not excuse a wrong answer or a lost commit. Benchmark figures are left out.

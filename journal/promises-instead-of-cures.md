@@ -1,5 +1,7 @@
 # Two promises in place of two partial cures
 
+Status: current.
+
 Two known bugs had each been fixed several times, and both were still open. Each fix covered more cases, cost the ordinary path something, and could not cover a failover. We asked what a user can rely on in Redis, and promised that.
 
 ## When a TTL starts

@@ -1,5 +1,7 @@
 # Keeping a damaged copy
 
+Status: current. Most damage is now mended first, by [parity](parity.md) or [from a peer](repair.md).
+
 ## The problem
 
 A node that found a wrong checksum deleted its log and its store, and counted on its peers. Outside testing showed what that

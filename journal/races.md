@@ -1,5 +1,7 @@
 # Racing commands at the limits
 
+Status: current.
+
 ## The problem
 
 `skein fuzz` sent commands of extreme sizes for hours, and missed [two that killed a shard](../crates/cli/tests/cluster/verdicts.rs). They needed a block within a few kilobytes of a limit of 32 MiB, and an `ADD` between its vote and

@@ -1,5 +1,7 @@
 # Reading RDB, and `RESTORE`
 
+Status: current.
+
 ## The problem
 
 `skein import` must read the files of current Redis and Valkey, and `RESTORE` the same values from any client. A node aborts on a panic, so

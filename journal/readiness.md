@@ -1,5 +1,7 @@
 # Ready, alive, and on time
 
+Status: current, but exclusion was [removed](counting-every-replica.md), and clients of databases 1 to 15 [stay through an outage](waiting-in-outages.md#a-node-that-is-not-ready).
+
 **The problem.** An operator put a load balancer before a cluster and cut off a node. It answered 200 at `/health` and `TRYAGAIN` to every request, for as long as the cut lasted. A leader whose clock was two hours ahead answered `EXPIRED` to every new
 token, and nothing said why. And on a locked cluster `/health` needed a password.
 

@@ -1,5 +1,7 @@
 # Loops over unknown keys
 
+Status: current.
+
 ## The problem
 
 A script that adds up 1,000 keys took 5 to 12 s, against 4 ms in Redis. Its node guesses that an unknown key is absent, Lua fails on `sum + false`, and so each round found one more key.

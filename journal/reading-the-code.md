@@ -1,5 +1,7 @@
 # Model reviews of the code
 
+Status: a record of a model's review.
+
 **Problem.** Work on speed and on faults leaves things where they were needed at the time. So the code was read through once, along the
 path of one booking, by a model that had not written it, with a map of which file imports which.
 

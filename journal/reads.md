@@ -1,5 +1,7 @@
 # Reads that neither starve nor throttle
 
+Status: partly replaced by [polls](polls.md), which confirm a read without waiting for a round.
+
 **Problem.** A read of one shard must wait until no writer of its keys has a vote out. On a hot counter there always is
 one, so a read that only waits starves. A read that holds writers back can deadlock with them across shards, and a
 thousand such reads a second stop the writers altogether.

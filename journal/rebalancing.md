@@ -1,5 +1,7 @@
 # Rebalancing
 
+Status: current.
+
 ## The problem
 
 `skein move` needs an operator who knows which slots are large or busy. Nothing measured either.

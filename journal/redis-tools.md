@@ -1,5 +1,7 @@
 # Figures for Redis's tools
 
+Status: current.
+
 ## The problem
 
 redis_exporter reported 0 keys on a database of 200,000, and nothing showed who was connected or slow.

@@ -1,5 +1,7 @@
 # The release build beside 0.1.0, and while it resizes or is backed up
 
+Status: a record of measurements.
+
 Three fresh virtual machines with 32 cores (AMD EPYC) ran nothing else: E, F and G. Their hosts had other tenants. "Withheld" is the processor time for which the machine waited for its host.
 All builds are plain release builds, each with its own load generator. The profile-guided build was not measured. Every audit was clean. Waits are in ms.
 

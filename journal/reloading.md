@@ -1,5 +1,7 @@
 # Changing users and keys while nodes run
 
+Status: current.
+
 **The problem.** A new password took a restart of every node, and meanwhile some nodes took only the old one and some only the new. A key that had been issued anew still opened the peer port, and changing the authority needed a full stop.
 
 SIGHUP now has a node read all its files of keys, and exchange them as one set, or not at all. None of the alternatives was built.

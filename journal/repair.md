@@ -1,5 +1,7 @@
 # Repairing a range from a peer
 
+Status: current. [Parity](parity.md) now mends small damage without a peer.
+
 **Problem.** One flipped bit cost a replica its whole copy, and nothing looked for damage before a client needed the key. So damage could gather
 unseen, and one bit on each of two replicas stopped the shard until an operator came, although every key was sound somewhere.
 

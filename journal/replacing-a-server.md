@@ -1,5 +1,7 @@
 # Replacing a server
 
+Status: current for a dead server. One that is alive is [replaced by a learner](learners.md), and generations are now part of [epochs](epochs.md).
+
 (A server that is alive is now [replaced by a learner](learners.md).)
 
 **The problem.** A dead server must be replaced by one at a new address while the rest run on. Recovery already copes

@@ -1,5 +1,7 @@
 # Short commands with long replies
 
+Status: current.
+
 ## The problem
 
 [The throttle](cost-limits.md) counted what a request is, reads and writes, and a record counts once however often it is read. So an `MGET` that names two keys of

@@ -1,5 +1,7 @@
 # Stalls while a cluster is resized or backed up
 
+Status: current.
+
 **Problem.** Growing from 8 shards to 12 and back [had a p99 of 256 ms](release-build-figures.md#resizing), with stalls of up to a second that nothing explained. A full backup took the p99 from 28 to 102.
 
 ## Finding them

@@ -1,5 +1,7 @@
 # RESP as the door
 
+Status: current.
+
 ## The problem
 
 A database that needs its own driver has as many users as it has drivers, and we can afford one. Yet the

@@ -1,5 +1,7 @@
 # Parsing requests: a crate, or our own
 
+Status: current.
+
 ## The problem
 
 The busiest leader has one thread and about 20 µs for everything that a booking needs. A booking is fourteen

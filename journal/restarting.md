@@ -1,5 +1,7 @@
 # Restarting without being noticed
 
+Status: current.
+
 **The problem.** A leader already handed over on SIGTERM, but then ended 100 ms later whatever its clients were doing, and
 a follower ended at once. And leaders stayed wherever the last failover had put them, so after a rolling restart some
 machines would lead every shard that they had.

@@ -1,5 +1,7 @@
 # Retiring levels 1 and 2
 
+Status: current.
+
 ## Problem
 
 Release 0.3.0 ran three levels, with 36 gates on level 3 in 29 files and more on level 2. Every new path had to imitate all three. Only the newest was simulated at scale, and two known bugs existed only below it.

@@ -1,5 +1,7 @@
 # Retry storms
 
+Status: partly replaced by [one deadline](deadlines.md).
+
 **Problem.** With [backlogs kept at the delegates](backlogs.md), both named workloads recovered. Then we ran 100 random members of the family, each on 8 × 3 on one
 machine of eight cores, and **only 31 held**. Some ended with no answers at all, and 15 or more elections. Those machines are harsh on purpose: the 24 nodes and the clients share the
 cores, so whatever a retry costs is taken from useful work. All of some 1,400 such runs had a clean audit.

@@ -1,5 +1,7 @@
 # A machine that is reverted with its memory
 
+Status: current. It explains a limit of the promises.
+
 **Problem.** Every guard against an old disk runs when a process starts. A virtual machine that is reverted to a snapshot of its disk and its memory starts no process. Its replica votes
 at once, without what it has acked since.
 

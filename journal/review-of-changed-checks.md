@@ -1,5 +1,7 @@
 # Are the checks as strict as in 0.3.0?
 
+Status: a record of a model's review.
+
 The cures after 0.3.0 deleted rules, and with them tests. A test that goes with its rule looks just like one that goes because it fails.
 So a model that had written none of the cures reviewed them. This is that model's review.
 

@@ -1,5 +1,7 @@
 # Rival operators, and changes that win by a higher number
 
+Status: current.
+
 ## The problem
 
 [Two additions of shards could both commit](bugs/rival-additions-both-commit.md), because a change of the roster fitted any lower version. A higher number is the right test for *news* of what has been decided,

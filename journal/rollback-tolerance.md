@@ -1,5 +1,7 @@
 # Serving with a majority
 
+Status: partly replaced by [counting every replica](counting-every-replica.md).
+
 **Since this was written,** exclusion, answers from memory, the electorate and the exception for when all have answered were [removed](counting-every-replica.md). The inequality and its proof stand,
 with every replica a member.
 

@@ -1,5 +1,7 @@
 # Adding and removing shards
 
+Status: current, but a change now [fits only the version that it was made from](rival-operators.md).
+
 ## The problem
 
 The number of shards was in every config, handshake and data folder. It must change while nodes are down, without a master, and two operators must not both make "shard 8".

@@ -1,5 +1,7 @@
 # Testing scripts from the client's side
 
+Status: current.
+
 ## The problem
 
 A rider who books by script never sees the read. The audit of bookings leaned on that read: it knew each attempt's fare, and

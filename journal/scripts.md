@@ -1,5 +1,7 @@
 # Scripts
 
+Status: current, and continued by [Contended scripts](contended-scripts.md).
+
 A booking in the frozen style reads its fare and then commits, which takes nine message delays from the client. A trial client that skipped the
 read had a cross-shard p99 of 29 to 33 ms at the target, against 50 to 77. A script can skip it honestly, because it runs where the data is. This entry is about how a
 script reads and commits. [The sandbox](lua-sandbox.md) and [the tests](testing-scripts.md) have their own. Waits are in milliseconds.

@@ -1,5 +1,7 @@
 # Restarting on a seal in the machine's memory
 
+Status: current.
+
 **Problem.** Since [every replica is counted](counting-every-replica.md), a node that restarted beside a dead or empty peer stopped its shard until somebody ran `confirm-not-restored`. While a zone was out, every shard was one
 crash from that. A leader that was killed beside one wiped follower and one that lagged never served again, although no commit was gone.
 

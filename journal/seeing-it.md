@@ -1,5 +1,7 @@
 # Seeing what a cluster does
 
+Status: current.
+
 **The problem.** A leader's event loop limits its shard, so whatever is measured there is paid for in bookings. And the
 protocol is genuine, so nothing central knows how the cluster is, and nothing should start to.
 

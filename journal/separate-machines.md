@@ -1,5 +1,7 @@
 # On separate machines
 
+Status: a record of measurements.
+
 Does 60 × 3 carry 150,000 bookings a second over a real network, does a booking's cost stay flat as shards are added,
 and does an acknowledged booking survive a loss of power?
 

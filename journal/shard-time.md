@@ -1,5 +1,7 @@
 # A shard's time without the wall clock
 
+Status: current.
+
 This replaces the parts on time in [expiry](expiry.md) and [forgetting](forgetting.md).
 
 ## The problem

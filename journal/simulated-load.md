@@ -1,5 +1,7 @@
 # Overload in the simulator
 
+Status: current.
+
 **Problem.** One shard that was down for a second could take a real cluster down for good ([the workloads](transfer-workloads.md)), and
 millions of simulated runs had never shown it. They could not: work took no time, and a run had a few dozen requests.
 

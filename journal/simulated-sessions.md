@@ -1,5 +1,7 @@
 # Frontends in the simulator
 
+Status: current.
+
 ## The problem
 
 The simulator gave transactions straight to replicas. Nothing between a socket and a replica ran in any seed: RESP, pipelines, merging, closes, or the age of a command.

@@ -1,5 +1,7 @@
 # The simulator
 
+Status: current.
+
 [The test equipment](test-equipment.md) says what it does. This is why it is built so, and what it found. All times
 were taken on a machine that others kept busy (a load of 25 to 100 on 32 cores), with 10 threads.
 

@@ -1,5 +1,7 @@
 # The slot map without a full mesh
 
+Status: current.
+
 **Problem.** `CLUSTER SLOTS`, `SHARDS` and `NODES` name every shard's leader. A node that was asked sent a message to every other
 node, and kept the links. Cluster-aware clients ask every node, so they linked all nodes with all, and the lowest role may ask.
 [A thousand nodes](a-thousand-nodes.md) had noticed this and left it.

@@ -1,5 +1,7 @@
 # A smaller log
 
+Status: current.
+
 **Problem.** A booking [wrote 3% more to disk](one-machine-figures.md) than at 4ed77cb2. Its log had grown by 4%, probably because rounds had become smaller and each save is padded to a page.
 
 **The log's frames now use Zstandard at level −1 instead of LZ4.** On one shard a booking writes 2% less than at 4ed77cb2. At 8 × 3 the log is level with it.

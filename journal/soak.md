@@ -1,5 +1,7 @@
 # Two hours with restarts
 
+Status: a record of measurements.
+
 **Question.** In a soak of 44 minutes, neither a leader's memory nor its folder clearly levelled off. Do they?
 
 **The folder nearly does. Memory had not after two hours,** but flattens when the same traffic runs faster. It stayed far below the manual's allowance of twice `memory` plus 1 GiB.

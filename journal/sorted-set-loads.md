@@ -1,5 +1,7 @@
 # Loading a large collection
 
+Status: current.
+
 **Problem.** Loading a sorted set took 8 to 15 times as long as in Redis. With a loader that costs nothing itself, the ratio was worse.
 
 **It is now 28% faster, and still 15 times slower than Redis.** The rest follows from the layout, and from running each command twice in a row.

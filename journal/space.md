@@ -1,5 +1,7 @@
 # Space, and bytes written
 
+Status: current, and continued by [Halving the bytes written](bytes-written.md) and [A smaller log](smaller-log.md).
+
 **Problem.** Merges went by the sizes of runs alone. So overwrites could take three times the live data, and deletes, which are small, gave nothing back. Nothing was compressed.
 
 ## Measuring garbage

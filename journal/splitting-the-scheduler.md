@@ -1,5 +1,7 @@
 # Splitting the scheduler
 
+Status: current.
+
 ## The problem
 
 `Scheduler` had 103 methods in 0.1.0, 145 in 0.2.0, and 194 in 0.3.0, in 34 files. Each feature added a file with another `impl Scheduler`, so the limits on file length and import cycles saw nothing.

@@ -1,5 +1,7 @@
 # A proven age for every command
 
+Status: partly replaced by [judging a connection's progress](progress-not-age.md). The three rules for stamps stand.
+
 0.3.0 renewed [only the connections that asked](bugs/late-write-lands-by-default.md). Now [all are renewed](progress-not-age.md), and the PROXY header no longer matters.
 
 ## The problem

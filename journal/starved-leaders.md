@@ -1,5 +1,7 @@
 # Leaders on starved machines
 
+Status: partly replaced by [one policy for leadership transfers](leadership-policy.md) and [pacing](pacing.md).
+
 **Problem.** On [separate machines](separate-machines.md), 60 × 3 carried 150,000 bookings a second with a p99 of 53 to 65 ms.
 The tail followed whichever machine its host gave least processor time.
 

@@ -1,5 +1,7 @@
 # Proving that stock clients book exactly once
 
+Status: current.
+
 ## The problem
 
 The claim is that an unmodified client books once when the reply to `EXEC` is lost. A test of it can pass for bad

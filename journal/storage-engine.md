@@ -1,5 +1,7 @@
 # The storage engine
 
+Status: current. Tables have since got [compression](space.md) and [parity](parity.md).
+
 **Problem.** A booking may cost 200 µs of server CPU in all, and each of three replicas does six reads and six
 writes for it. Four of the reads are of keys that were not touched lately. The event loop reads the store, so a read
 must never wait for a flush. And after a crash the store must be exactly at a checkpoint, with no log of its own.

@@ -1,5 +1,7 @@
 # Streams
 
+Status: current, and continued by [Consumer groups](consumer-groups.md).
+
 ## The problem
 
 BullMQ, RQ and socket.io's streams adapter failed at their first `XADD`. Three things made streams harder than [lists](collections.md). An append should cost little at any

@@ -1,5 +1,7 @@
 # Checks that had been loosened
 
+Status: a record of a model's review.
+
 ## What catches a mutant
 
 Any panic, and any seed that took a minute, used to count. Now only a checker's or a test's own verdict does. A seed that panics or does not finish is passed over,

@@ -1,5 +1,7 @@
 # Ranges, bits and floats
 
+Status: current.
+
 **A string stays one record.** Paging it like a hash would make `SETBIT` on a megabyte cheap, but `GET` and `SET` are the commands that must be fast, and
 a megabyte is the limit. So a change of one bit stores the whole value, and the documents say so.
 

@@ -1,5 +1,7 @@
 # A transfer of leadership in one message delay
 
+Status: current.
+
 **Problem.** A transfer was a whole election and then a search: five message delays (δ) and three saves until the heir served, and two more δ until others had found it. It abandoned the transactions
 that it overtook, and Skein's client sent all its requests again. On [noisy machines](noisy-fleet.md) leaders must move often, so that has to be cheap. `protocol/src/group/succession.rs` has the steps.
 

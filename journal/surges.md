@@ -1,5 +1,7 @@
 # Surges at a busy leader
 
+Status: current.
+
 **Problem.** One slow moment could tip a run into a backlog that never cleared, at a rate that the cluster had carried a second before.
 
 It shows at will with `skein bench --traffic surge`. At 4 × 3 and 45,000 bookings a second, the median was 17 ms before the surge. Six seconds after it the median was still 1 s, and

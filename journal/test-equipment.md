@@ -1,5 +1,7 @@
 # The test equipment in detail
 
+Status: a record of 0.1.0. [The manual](../docs/testing.md) has today's tests.
+
 This describes the simulator, the fault check and the fuzzer as they were at 4ed77cb2. [The manual](../docs/testing.md) says how to run them now.
 
 The commit protocol has no sockets, files, threads, clocks or randomness of its own. So `testing/sim` can run the same

@@ -1,5 +1,7 @@
 # Testing scripts
 
+Status: current.
+
 A script becomes steps with expectations, and shards validate those. The simulator's checkers already judged steps. But that would show
 only that the expectations held, and not that they were the right ones, or that the client was told of the right run.
 

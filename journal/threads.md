@@ -1,5 +1,7 @@
 # Which threads a node has
 
+Status: partly replaced by [frontends that move between threads](shared-frontend-threads.md). [The manual](../docs/design.md#one-transaction-through-the-code) lists today's threads.
+
 *Some or all of what this entry chose was removed later: see [One way to run](one-way-to-run.md).*
 
 **Problem.** The protocol is one state machine for each replica, so one thread must own it, and at the busiest leader that thread

@@ -1,5 +1,7 @@
 # Thresholds and special cases at 0.1.0
 
+Status: a record of 0.1.0. Many of these rules have changed since.
+
 The manual gives the limits that users must plan for. These are the finer thresholds and special cases behind them, as they stood at 4ed77cb2.
 
 ## Rounds, reads and snapshots

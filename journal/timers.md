@@ -1,5 +1,7 @@
 # Timers from measurement
 
+Status: current.
+
 ## The problem
 
 The timers were constants plus multiples of the *injected* delay. A real deployment has none, so on a 5 ms network it ran with the timers of a network that takes no time, and

@@ -1,5 +1,7 @@
 # TLS on threads that have no runtime
 
+Status: current.
+
 ## The problem
 
 A node's two busy threads, the door and the event loop, read and write their sockets themselves, once a turn. TLS had

@@ -1,5 +1,7 @@
 # A token's lifetime counts from its outcome
 
+Status: current.
+
 ## The problem
 
 A token was dated when its transaction was proposed. With tokens kept for 3 s and the other shard down for 6 s, the token was past its time as it

@@ -1,5 +1,7 @@
 # Where a slow request waited
 
+Status: current.
+
 **Problem.** The slowest bookings had been blamed on the hosts three times, from throwaway probes. An operator had only a histogram.
 
 | Option | Verdict |

@@ -1,5 +1,7 @@
 # Workloads that find convoys
 
+Status: current.
+
 **Problem.** The bookings have cold wallets and no reads across shards, and on them a stall does not spread. On other traffic one shard
 that was down for a second took the whole cluster down, and nothing in the repository could show it. `skein bench --workload` is a
 family of workloads that can; [the benchmark's page](../docs/benchmark.md#transfer-workloads) defines it.

@@ -1,5 +1,7 @@
 # Reads in two delays, again
 
+Status: current.
+
 **Problem.** On 180 real servers a read waited 6.2 ms for its leader's read index: 2.4 for the round, and 3.8 for a follower. That is a quarter of a booking.
 [Witnesses](witnesses.md) had saved that once, and were removed because 60 × 3 on one machine collapsed. Waits are in ms, and CPU is the servers' µs for a booking.
 

@@ -1,5 +1,7 @@
 # Two histories of one shard
 
+Status: current.
+
 **Problem.** [Origins](origins.md) separate the histories that an operator starts by a command. But a shard also forks without one: when the cluster goes back to a backup, or when more disks are old
 than it tolerates. Both branches then have one origin. We had relied on the wall clock to give the later one the higher ballots, and twenty restarts or one fast clock were enough to break that.
 

@@ -1,5 +1,7 @@
 # Pinning a disk format with real folders
 
+Status: current.
+
 ## The problem
 
 A log holds operations and not their effects, so what an `Op` does is part of the disk format. So are a token's fingerprint and the positions in its saved answer.

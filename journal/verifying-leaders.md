@@ -1,5 +1,7 @@
 # Verifying a leader before a write
 
+Status: current.
+
 ## The problem
 
 Kill two replicas of a shard, wait 30 s, and `SET`: the first write through each node got no reply, even through the survivor. A node

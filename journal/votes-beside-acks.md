@@ -1,5 +1,7 @@
 # When does a shard vote?
 
+Status: current.
+
 **Problem.** Delivery is not what a client waits for. It waits for the outcome, and each shard can certify only its own
 part, so verdicts must be exchanged.
 

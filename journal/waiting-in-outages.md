@@ -1,5 +1,7 @@
 # On databases 1 to 15, requests wait and are not refused
 
+Status: current.
+
 ## The problem
 
 Job queues are written for one Redis, which answers late or not at all, but never says "try again". They take `REFUSED` for a final error.

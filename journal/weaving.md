@@ -1,5 +1,7 @@
 # Weave Skeen's algorithm into Paxos, or stack it on top?
 
+Status: current.
+
 **Problem.** Skeen's algorithm orders a message among its destinations alone: each proposes a stamp, and the largest
 wins. It assumes destinations that never fail. Ours are Paxos groups, and a booking has 50 ms for two trips to the
 database, so the way the two are joined decides the latency.

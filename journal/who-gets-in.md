@@ -1,5 +1,7 @@
 # Who gets in
 
+Status: current.
+
 ## The problem
 
 Three ports lead to the data. Clients must be stock Redis libraries, the operator should not have to know X.509, and

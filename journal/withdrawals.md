@@ -1,5 +1,7 @@
 # Pipelines: only the proposer withdraws
 
+Status: current.
+
 ## The problem
 
 A pipeline's units share one transaction, to keep their order. If one of its shards fails after the others have voted, those

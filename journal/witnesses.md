@@ -1,5 +1,7 @@
 # A read in two delays, and why no rate holds at 5 ms
 
+Status: replaced by [Reads in two delays, again](two-delay-reads.md), which reversed the removal described here.
+
 Witnesses have since [come back](two-delay-reads.md).
 
 **Problem.** At 5 ms of delay no rate holds: the p99 was 61 at 2,000 a second. A cross-shard booking takes nine delays at best, and four of

@@ -1,5 +1,7 @@
 # Zones in the config
 
+Status: current.
+
 **Problem.** `skein init` spread each shard over zones, and then forgot them. `skein replace` could refuse a peer's host, but not its zone. So replacements could put a shard's majority in one zone, and nothing would say so.
 
 Each node's entry now has an optional `zone`. Nodes pass successors' entries on, so `status --connect` sees a new zone without a restart. Names are kept in lower case, since `East` and `east` had passed for two zones.

@@ -32,7 +32,7 @@ In 43785e40 a node first had the channel's leader ask the nodes that listen ther
 | Refused, of 30 publishing scripts beside a dead shard | 7 | 17 |
 | One `PUBLISH` | 7 ms | 12 ms |
 
-The second and third might be mended, and the tester would then have kept it. But the first lets one paused node stall other shards. Any exact count that is asked for must wait for a silent node.
+The second and third might be mended, and the model that tested it would then have kept it. But the first lets one paused node stall other shards. Any exact count that is asked for must wait for a silent node.
 
 ## Fix
 
