@@ -1,12 +1,65 @@
 # The journal
 
-One entry for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way. An
-entry describes things as they stood when it was written. [The manual](../README.md#manual) describes them as they are, and [a table](#old-and-new-names) translates the older entries' words.
-[The bugs](bugs/README.md) have a file each, and an index by harm.
+One entry for each decision: the problem, the options with their numbers, the choice, and what went wrong on the way. An entry describes things as they stood when it
+was written, and [the manual](../README.md#manual) describes them as they are. [The bugs](bugs/README.md) have a file each, and an index by harm.
 
 AI models wrote Skein and this journal. "I" and "we" are those models, and every review and check recorded here was made by a model.
 
-A few words come up everywhere:
+Start with the twenty decisions below. After [a short guide to the entries](#reading-an-entry), all are listed by subject: [the protocol](#the-protocol), [speed](#speed), [benchmark runs](#benchmark-runs),
+[the code](#the-code), [storage](#storage), [commands and clients](#commands-and-clients), [testing](#testing) and [operating](#operating).
+
+## Twenty decisions that matter
+
+Each conclusion describes Skein as it is now. Where a later entry changed the decision, the conclusion links to it.
+
+### Committing and reading
+
+1. **[Skeen's algorithm is woven into Paxos](weaving.md).** A shard's proposed timestamp is also its Paxos entry, and the acks carry its clock. So a commit across shards takes three message delays and one sync, where stacking the two would take six and two.
+2. **[Shards vote while their followers sync](votes-beside-acks.md).** A leader checks its part and votes as soon as it has all the proposals, so the votes add no delay. Even a write without conditions needs votes, because timestamps alone can contradict real time.
+3. **[Only conflicting transactions wait for each other](convoys.md).** Under total order, one paused leader stopped the whole cluster. Now a transaction passes those that it does not conflict with, and a shard gives up a stuck one that blocks others, unless it has voted on it.
+4. **[A read of one shard needs no disk and no lease](polls.md).** The leader asks its followers whether it still leads, and they answer from memory.
+5. **[Skein's own client reads in two delays](witnesses.md).** It asks a follower itself while its read is on the way to the leader. That was removed for overloading a crowded machine, and [came back](two-delay-reads.md) for hosts with cores to spare.
+6. **[Shards forget transactions without trusting a clock](forgetting.md).** Each node says which of its transactions it still awaits. A shard forgets the others once no other shard can ask about them.
+7. **[A logged verdict stands](logged-verdicts.md).** Replicas take a rejection from the log, and replay a commit with no limit on its cost. When each judged the cost again, two legal commands could stop a whole shard.
+8. **[A queued request has one deadline](deadlines.md).** It waits at its client's node, where it holds no locks, and is refused after about 0.7 s, or sooner if clients are hanging up. On [databases 1 to 15](databases.md), each of which lives on one shard, a request without a token [goes on waiting](waiting-in-outages.md).
+
+### Restarting safely
+
+9. **[A starting replica counts every peer](counting-every-replica.md),** however long that has been away. The silent replicas, the lost disks and the disks that may be old copies must together be a minority. Each shortcut around this rule lost commits or stopped a shard.
+10. **[A seal tells a restart from a restored disk](seals.md).** A note in the machine's memory names the node's last save. If the disk ends in that save, the node can rejoin beside a dead peer without an operator.
+11. **[A new process shuts out the former one](epochs.md).** Each start without a seal takes a higher epoch, and peers ignore lower ones. So a node that runs twice loses no commit.
+
+### Time
+
+12. **[A TTL is judged once the transaction holds all its locks](dating.md).** The leader logs that time before it votes, so expiry agrees with the order of transactions. A new TTL [starts between the request and the reply](promises-instead-of-cures.md), so count it from the request.
+13. **[A write without a token needs a sign that its client is still there](stamps.md).** It starts only within 2 s of the client's last input or acknowledged reply, so that an abandoned write does not land long afterwards. [A long pipeline goes on](progress-not-age.md) as long as its client keeps taking the replies.
+
+### Redis's workloads
+
+14. **[A pipeline shares one transaction](pipelined-blocks.md),** which keeps its order, and each `MULTI` block keeps its own outcome. If a shard fails, the other leaders [withdraw](withdrawals.md) the commands that do not need it. To allow that, a round across shards takes five message delays and one sync.
+15. **[The shard with the hot key decides last](contended-scripts.md).** It runs a contended script again once the other shards have voted, which took one event from about 150 sales a second to thousands. Scripts with hot keys on two shards take turns, and are still slow.
+
+### Storing, changing and testing a cluster
+
+16. **[Slots move by ordinary transactions](moving-slots.md).** Each shard's log says which slots it owns, and one transaction of both shards changes the owner. So a move needs no coordinator, and no node's map has to be right.
+17. **[Skein has its own storage engine](storage-engine.md).** Lookups were bound by cache misses, so each table finds a key's block from one cache line. That halved the storage CPU of a booking, against the best existing tables that we tried.
+18. **[One number, the level, says which formats a cluster may use](levels.md).** Nodes are upgraded one at a time, and new features stay off until the operator finalizes. [Levels 1 and 2 no longer run](retiring-levels.md), but their folders still open.
+19. **[A node batches by what it measures](one-way-to-run.md),** and does not guess what kind of machine it is on. Its waits [follow the time of a save and how late its threads wake](pacing.md), and its clients [get more threads](shared-frontend-threads.md) as the load grows.
+20. **[The simulator runs the real protocol from one seed](simulator.md).** It plays many short runs, and aims faults at chosen steps, because faults at random times missed planted bugs.
+
+## Reading an entry
+
+The `Status:` line under each title says whether the entry still applies.
+
+| Status | Meaning |
+| --- | --- |
+| current | The choice stands. Its figures, constants and names are those of its day. |
+| partly replaced, replaced | A later entry, which the line links to, changed some or all of the choice. |
+| rejected | The design was tried, and is not in Skein. |
+| proposed | The design is not built yet. |
+| a record; measured; done | The entry reports measurements or a review of the commit that it names, or describes an earlier release. |
+
+[A table](#old-and-new-names) translates the older entries' words. These come up everywhere:
 
 - A **booking** is the transaction of [the benchmark](../docs/benchmark.md). A rate **holds** if 99% of bookings are answered within 50 ms
   (their **p99**) and the **audit** of all answers is clean. **Bystanders** are the bookings with no key on the shard that a fault strikes.
@@ -26,13 +79,9 @@ A few words come up everywhere:
 - [A read in two delays, and why no rate holds at 5 ms](witnesses.md)
 - [Convoys](convoys.md)
 - [Which messages should cross between shards, and who should carry them?](carrying-packets.md)
-- [What is the least wait that these machines allow?](null-relay.md)
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)
 - [Surges at a busy leader](surges.md)
-- [The figures on one machine, beside their goals](one-machine-figures.md)
-- [The release build beside 0.1.0, and while it resizes or is backed up](release-build-figures.md)
-- [The figures of 0.2.0 on one machine](final-figures.md)
 - [A backlog must drain](backlogs.md)
 - [Retry storms](retry-storms.md)
 - [One age and one deadline](deadlines.md)
@@ -71,8 +120,6 @@ A few words come up everywhere:
 
 ## Speed
 
-- [Runs of the benchmark before 0.1.0](past-runs.md)
-- [The baseline](baseline.md)
 - [The busiest leader's one thread](hot-leader.md)
 - [The leaders' loops: fewer moves, one run, and warm caches](leaders-loops.md)
 - [A link thread for the busiest leader](link-thread.md)
@@ -86,23 +133,38 @@ A few words come up everywhere:
 - [Packets, wake-ups and syncs](packets.md)
 - [Pacing](pacing.md)
 - [Reads in two delays, again](two-delay-reads.md)
-- [Hops, batches and leaders on 180 servers](hops-on-180-servers.md)
 - [The fixed cost of a shard](cheap-rounds.md)
 - [Where a slow request waited](traces.md)
-- [The frozen job on 180 machines: passive leaders, and fewer restarts](passive-leaders.md)
-- [On separate machines](separate-machines.md)
 - [Leaders on starved machines](starved-leaders.md)
 - [One policy for leadership transfers](leadership-policy.md)
 - [A transfer of leadership in one message delay](succession.md)
-- [A noisy fleet on one machine](noisy-fleet.md)
-- [The target's size: 180 servers, and 2 TB](full-scale.md)
-- [Two hours with restarts](soak.md)
-- [A thousand nodes](a-thousand-nodes.md)
 - [Idle shards](idle-shards.md)
 - [The slot map without a full mesh](slot-map-gossip.md)
-- [More data than memory](more-data-than-memory.md)
+- [What is the least wait that these machines allow?](null-relay.md)
 - [Setting up the peers](peers.md)
 - [A profile-guided build](optimized-build.md)
+
+## Benchmark runs
+
+Each is of the commit that it names. [The manual](../docs/performance.md) has the figures to quote.
+
+- [The baseline](baseline.md)
+- [Runs of the benchmark before 0.1.0](past-runs.md)
+- [What the fixes cost the main job](cost-of-the-fixes.md)
+- [What the root cures and the new crates cost the main job](cost-of-the-cures.md)
+- [The figures on one machine, beside their goals](one-machine-figures.md)
+- [The release build beside 0.1.0, and while it resizes or is backed up](release-build-figures.md)
+- [The figures of 0.2.0 on one machine](final-figures.md)
+- [What the fixes after 0.2.0 cost a booking](cost-of-the-later-fixes.md)
+- [On separate machines](separate-machines.md)
+- [The frozen job on 180 machines: passive leaders, and fewer restarts](passive-leaders.md)
+- [A noisy fleet on one machine](noisy-fleet.md)
+- [Hops, batches and leaders on 180 servers](hops-on-180-servers.md)
+- [The target's size: 180 servers, and 2 TB](full-scale.md)
+- [More data than memory](more-data-than-memory.md)
+- [A thousand nodes](a-thousand-nodes.md)
+- [Two hours with restarts](soak.md)
+- [Our engine against RocksDB and fjall, at 200 million keys](engine-comparison.md)
 
 ## The code
 
@@ -119,7 +181,6 @@ A few words come up everywhere:
 ## Storage
 
 - [The storage engine](storage-engine.md)
-- [Our engine against RocksDB and fjall, at 200 million keys](engine-comparison.md)
 - [Space, and bytes written](space.md)
 - [Halving the bytes written](bytes-written.md)
 - [A smaller log](smaller-log.md)
@@ -196,8 +257,6 @@ A few words come up everywhere:
 - [The list of promises](promise-list.md)
 - [The check of the promises](promise-check.md), and [the earlier ones](promise-check-earlier.md)
 - [A check of the cures after 0.3.0](checking-the-cures.md)
-- [What the fixes cost the main job](cost-of-the-fixes.md)
-- [What the root cures and the new crates cost the main job](cost-of-the-cures.md)
 - [Checks that had been loosened](stricter-checks.md)
 - [Are the checks as strict as in 0.3.0?](review-of-changed-checks.md)
 - [A hostile client](client-check.md)
@@ -208,7 +267,6 @@ A few words come up everywhere:
 
 ## Operating
 
-- [What the fixes after 0.2.0 cost a booking](cost-of-the-later-fixes.md)
 - [Running a cluster on one machine](local-cluster.md)
 - [`skein import`](import.md)
 - [Backups, restores and exports](backups.md)
@@ -223,7 +281,7 @@ A few words come up everywhere:
 
 ## Old and new names
 
-Older entries use words that the code and the documents [no longer do](plain-names.md).
+Older entries use words that have since been [replaced by plainer ones](plain-names.md). Some live on in the code with other meanings.
 
 | In the journal | Now |
 | --- | --- |
@@ -239,22 +297,20 @@ Older entries use words that the code and the documents [no longer do](plain-nam
 | parcel | frame |
 | errand | link task |
 | nap | batching delay |
-| roster | membership |
 | saver, warmer | log writer, prefetcher |
 | layout, catalog, facts | manifest, version set, table metadata |
 | merge, `ABSENT`, frozen rows (storage) | compaction, tombstone, immutable memtable |
 | crowding, swamped | compaction backlog, write stall or full log |
 | sound, stray (file) | intact, orphan |
 | timetable, reaper | expiry index, active expiry |
-| stamp (of a transaction) | timestamp |
 | canvass | pre-vote |
-| poll | read index |
+| poll (of followers) | read index |
 | loyal (follower) | sticky |
-| abdication, hand over, heir | leadership transfer, transferee |
+| abdication, hand over | leadership transfer |
 | homing | preferred leader |
 | shunned | in cooldown |
-| succession, life | epochs, boot id |
-| witness (of a recovery), kin | respondent, peer of the same origin |
+| succession (of one replica's processes), life | epochs, boot id |
+| kin | peer of the same origin |
 | whole (disk) | complete |
 | lend, lender | serve a snapshot, snapshot peer |
 | doubt (a leader) | suspect |
@@ -270,7 +326,6 @@ Older entries use words that the code and the documents [no longer do](plain-nam
 | hitch, hindrance, obstacle | retry reason, wait reason, backpressure |
 | complaint (of a hot key) | congestion warning |
 | room, ration | quotas, output quota |
-| patience | timeout |
 | insight, concern | monitoring, warning |
 | seclude | `cut-cross-shard` |
 | storm, calm | nemesis, liveness phase |
@@ -278,5 +333,16 @@ Older entries use words that the code and the documents [no longer do](plain-nam
 | joint run | storage run (`skein-lab sim --storage`) |
 | the one machine | the reference model |
 | planted bug | mutant |
+| lifetime (of a key) | TTL |
 | judge, record | checker, history |
 | lane, books, doubts (benchmark) | driver, final state, unanswered requests |
+
+These words are in use, but an older entry may mean something else by them.
+
+| Word | Today | In older entries |
+| --- | --- | --- |
+| heir | The follower that takes over in a leadership transfer, also called the transferee. Also the shard that a removed shard hands over to. | The first of these |
+| patience | How long something waits before it gives up. A *patient* request is [sent again after a refusal](waiting-in-outages.md). | A timeout |
+| roster | [The list of shards](roster.md) | The servers that are a shard's replicas, now its membership |
+| stamp | A time at which a command's client [had not yet closed](stamps.md). Also what names a save in a [seal](seals.md). | A transaction's timestamp |
+| witness | A follower that [confirms a read](two-delay-reads.md) | Also a peer that answers a recovery, now a respondent |
