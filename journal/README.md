@@ -245,6 +245,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [The test equipment in detail](test-equipment.md)
 - [Pinning a disk format with real folders](upgrade-fixtures.md)
 - [The benchmark's exact definitions](benchmark-definitions.md)
+- [Letting the benchmark see a full store](a-full-store.md)
 - [The real log and store inside the simulator](joint-simulation.md)
 - [The seeds that still failed, and other known stalls](known-stalls.md)
 - [Taking the planted bugs out of the rules](mutants.md)

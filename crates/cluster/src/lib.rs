@@ -40,6 +40,6 @@ pub use skein_config::{
     Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone, is_same_host,
 };
 pub use skein_format::{LearnerState, MoveOrder, MoveReport, NodeId, Order, Role};
-pub use skein_monitoring::{NodeStatus, Release};
+pub use skein_monitoring::{NodeStatus, Release, StoreStatus};
 pub use skein_trust::{Authority, Credentials, PasswordChange, durably};
 pub use target::Target;

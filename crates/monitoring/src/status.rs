@@ -10,6 +10,22 @@ use skein_format::{DiskLoss, LearnerState, LogRegression, Role};
 use crate::latency::LatencyHistogram;
 use crate::warnings::Warning;
 
+/// What decides the cost of a lookup in a node's store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StoreStatus {
+    /// The keys in its tables. Each version of a key counts, until compactions drop it.
+    pub keys: u64,
+    /// The sorted runs that those are in.
+    pub runs: u64,
+    /// Those of the runs that have no filter, so that a lookup of a missing key asks each.
+    pub unfiltered_runs: u64,
+    /// The size of the hash indexes that are not in memory.
+    pub index_bytes_on_disk: u64,
+    /// How often it has read a table since the node started, from the page cache or the disk.
+    pub read_calls: u64,
+}
+
 /// One node's view of itself. Missing fields take their defaults, so that tools and nodes of different
 /// versions understand each other.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -89,6 +105,8 @@ pub struct NodeStatus {
     pub memory_bytes: u64,
     /// The size of its store on disk.
     pub store_bytes: u64,
+    /// The shape of that store, once it is open.
+    pub store: Option<StoreStatus>,
     /// The databases besides database 0 of which its store may have keys. Some may be on their way to or from another shard.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub databases: Vec<u8>,

@@ -48,6 +48,6 @@ pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};
 pub use reserve::Reserve;
 pub use store::{
-    Direction, KeySnapshot, LocalTables, MAX_PATCH_BYTES, Pinned, Reader, Repairs, Skipped, StagedSnapshot,
-    Writer, parity_counterpart,
+    Census, Direction, KeySnapshot, LocalTables, MAX_PATCH_BYTES, Pinned, Reader, Repairs, Skipped,
+    StagedSnapshot, Writer, parity_counterpart,
 };

@@ -3,7 +3,7 @@
 //! [`bench()`] does a whole run, in these steps:
 //!
 //! 1. `workload` works out the trains, the riders and their arrivals from the [`Plan`].
-//! 2. `run` loads them into the database, and later breaks and watches the nodes.
+//! 2. `run` loads them into the database, perhaps beside a `history`, and later breaks and watches the nodes.
 //! 3. `drive` offers the bookings, and keeps a `record` of every answer.
 //! 4. `audit` checks the record against itself and against the database.
 //! 5. `results` turns it into a [`Report`], which `report` writes as text or as a web page.
@@ -18,6 +18,7 @@ mod clock;
 mod drive;
 pub mod event;
 mod format;
+mod history;
 mod peer;
 mod progress;
 mod record;
@@ -35,10 +36,10 @@ pub use format::count;
 pub use peer::{Buyer, Key, Order, Peer, PeerError, Table, Verdict};
 pub use progress::{Progress, ProgressSink};
 pub use record::{Cases, Findings, Violation};
-pub use results::{Bucket, EventReport, Report, Setup, Waits, wait};
+pub use results::{Bucket, EventReport, Report, Setup, StoreReport, Waits, wait};
 pub use run::{Team, bench, bench_peer};
 pub use worker::Worker;
-pub use workload::{Fault, Plan, Style, Traffic};
+pub use workload::{Fault, History, HistoryShards, Plan, Style, Traffic};
 
 /// Why a run could not be made. A run that was made and went badly is a [`Report`].
 #[derive(Debug, thiserror::Error)]

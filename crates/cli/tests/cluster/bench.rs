@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use skein_cluster::{ClusterStatus, RemoteCluster};
+use skein_cluster::{ClusterStatus, RemoteCluster, Spec};
 use tempfile::TempDir;
 
 use crate::harness::{Cluster, SKEIN, fails_saying, skein, succeeds};
@@ -35,6 +35,22 @@ fn runs_on_one_cluster_each_have_fresh_data() {
         assert!(report["booked"].as_u64() > report["declined"].as_u64());
         assert_eq!(report["setup"]["archive_bytes"], 1 << 20);
     }
+}
+
+#[test]
+fn a_history_that_outgrows_memory_shows_in_the_report() {
+    let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 2);
+    let run =
+        |size| bench(&cluster, &format!("--duration 2s --seed 1 --history {size} --history-shards busiest"));
+    let (empty, full) = (run("0"), run("200MB"));
+    assert_eq!(empty["setup"]["history_bytes"], 0);
+    assert!((200_000_000..200_100_000).contains(&full["setup"]["history_bytes"].as_u64().unwrap()));
+    let figure = |shard: usize, name: &str| full["stores"][shard][name].as_u64().unwrap();
+    assert!(figure(0, "keys") < 100_000 && figure(1, "keys") > 1_400_000, "{}", full["stores"]);
+    assert!(figure(1, "runs") > 0 && figure(1, "index_bytes_on_disk") > 0, "{}", full["stores"]);
+    assert!(full["read_calls_per_booking"].as_f64() > empty["read_calls_per_booking"].as_f64());
+    assert!(cluster.metric("s1a", "skein_store_read_calls_total", |_| true) >= figure(1, "read_calls"));
+    assert_eq!(full["minutes"][0], full["waits"]);
 }
 
 #[test]

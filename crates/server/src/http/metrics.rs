@@ -21,7 +21,7 @@ use crate::clock;
 use crate::monitoring::overview::Overview;
 use crate::monitoring::{MonitorReport, Observer};
 use crate::stats::{ClientTraffic, LoopStats, PeerTraffic};
-use skein_monitoring::Follower;
+use skein_monitoring::{Follower, StoreStatus};
 
 pub(super) async fn serve(
     State(node): State<Arc<Observer>>,
@@ -50,9 +50,11 @@ impl Collector for Metrics {
         let LoopStats { status, marks, peers, .. } = node.stats.loop_stats.lock().clone();
         let (clients, report) = (node.frontends.traffic(), node.report.lock().clone());
         let Some(status) = status else { return Ok(()) };
+        let store = node.store_status().unwrap_or_default();
         for (name, help, value) in gauges(node, &self.1, &status, &report, &clients, &peers)
             .into_iter()
             .chain(rollback_gauges(&status))
+            .chain(store_gauges(&store))
         {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;
@@ -66,7 +68,9 @@ impl Collector for Metrics {
             "Times that this node has seen a shard lose committed blocks.",
             status.regression_count,
         );
-        for (name, help, value) in counters(node, &clients, &peers).into_iter().chain([regressions]) {
+        let reads =
+            ("skein_store_read_calls", "Reads of tables, from the page cache or the disk.", store.read_calls);
+        for (name, help, value) in counters(node, &clients, &peers).into_iter().chain([regressions, reads]) {
             let counter = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
             ConstCounter::new(value).encode(counter)?;
         }
@@ -249,6 +253,23 @@ fn gauges(
         ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
         ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
         ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
+    ]
+}
+
+fn store_gauges(store: &StoreStatus) -> [Sample; 4] {
+    [
+        ("skein_store_keys", "Keys in the store's tables, with their former versions.", store.keys),
+        ("skein_store_runs", "The sorted runs that those are in.", store.runs),
+        (
+            "skein_store_unfiltered_runs",
+            "Runs that each lookup of a missing key must ask.",
+            store.unfiltered_runs,
+        ),
+        (
+            "skein_store_index_on_disk_bytes",
+            "The size of the hash indexes that are not in memory.",
+            store.index_bytes_on_disk,
+        ),
     ]
 }
 

@@ -11,7 +11,7 @@ use skein_data::{ShardId, SlotMap};
 use skein_disk::DiskState;
 use skein_monitoring::warnings::Warning;
 use skein_protocol::{Mark, NodeId, Stall, Waiting};
-use skein_storage::Quarantined;
+use skein_storage::{Census, Quarantined};
 use skein_trust::Keys;
 use tokio::time::timeout;
 
@@ -22,7 +22,7 @@ use crate::replica_handle::Mail;
 use crate::shutdown::Shutdown;
 use crate::stats::Stats;
 use crate::worker::Mailbox;
-use skein_monitoring::{Follower, NodeStatus, Recent, ShardList};
+use skein_monitoring::{Follower, NodeStatus, Recent, ShardList, StoreStatus};
 
 pub(crate) struct Observer {
     pub membership: Arc<Membership>,
@@ -103,11 +103,19 @@ impl Observer {
         status
     }
 
+    /// `None` until the store has been opened.
+    pub fn store_status(&self) -> Option<StoreStatus> {
+        let Census { keys, runs, unfiltered_runs, index_bytes_on_disk, read_calls } =
+            self.store.get()?.census();
+        Some(StoreStatus { keys, runs, unfiltered_runs, index_bytes_on_disk, read_calls })
+    }
+
     /// The node's current status.
     pub fn status(&self) -> NodeStatus {
         let report = self.report.lock().clone();
         let status = NodeStatus {
             store_bytes: report.store_bytes,
+            store: self.store_status(),
             databases: report.databases.iter().map(|it| it.number()).collect(),
             disk_free_bytes: report.disk_free_bytes,
             quarantined: report.quarantined.iter().map(|copy| copy.path.display().to_string()).collect(),

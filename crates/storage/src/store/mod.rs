@@ -14,6 +14,7 @@
 //! ([`garbage`], [`vacated`]). Damage is looked for ([`scrub`]), and mended with a peer's help ([`repair`]).
 
 mod burst;
+mod census;
 mod compaction;
 mod elements;
 mod encoding;
@@ -55,6 +56,7 @@ use skein_env::thread::{self, JoinHandle};
 use skein_env::time::Instant;
 use skein_format::{Checkpoint, Stored};
 
+pub use self::census::Census;
 use self::manifest::Manifest;
 pub(crate) use self::manifest::{check_owner, label_in, position_in, unlisted_in};
 use self::memtable::Memtable;

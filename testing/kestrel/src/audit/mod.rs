@@ -3,10 +3,11 @@
 //! It has two halves. [`history`] needs only the clients' record, and checks that the answers are consistent
 //! with one another and with real time. [`final_state`] reads the database after the run, and checks that it holds
 //! exactly the bookings that were acknowledged, each once and whole. Before either, [`unanswered`] settles the
-//! bookings that got no answer.
+//! bookings that got no answer. Afterwards [`past`] samples the bookings that were loaded, if any.
 
 mod final_state;
 mod history;
+mod past;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use crate::record::{Findings, Record, TrainRecord};
 use crate::threads::{block_on, on_shards};
 use crate::workload::Railway;
 use final_state::{Accounts, FinalState};
+pub(crate) use past::audit_past;
 pub(crate) use source::Dump;
 use source::Source;
 

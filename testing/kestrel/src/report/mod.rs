@@ -10,7 +10,7 @@ use skein_cluster::Order;
 
 use crate::format::{bytes, count};
 use crate::results::wait;
-use crate::{EventReport, Report, Waits};
+use crate::{EventReport, Report, StoreReport, Waits};
 
 fn p99(waits: &Waits) -> String {
     if waits.count == 0 { "–".into() } else { wait(waits.p99_ms) }
@@ -61,6 +61,11 @@ impl Report {
         rows.extend(
             waits.into_iter().filter(|(_, waits)| waits.count > 0).map(|(label, w)| (label, spread(w))),
         );
+        if self.minutes.len() > 1 {
+            rows.push(("p99 by minute", Vec::from_iter(self.minutes.iter().map(p99)).join(", ")));
+        }
+        let busiest = self.stores.iter().filter(|store| store.shard == self.busiest_shard);
+        rows.extend(busiest.map(|store| ("busiest store", store.summary())));
         let (threads, late) = (plural(self.generator_threads as u64, "thread"), wait(self.lateness.p99_ms));
         rows.extend([
             (
@@ -83,8 +88,10 @@ impl Report {
         let (memory, used) = (bytes(setup.memory_bytes), bytes(setup.peak_rss_bytes));
         let archive = if setup.archive_bytes == 0 { "no".into() } else { bytes(setup.archive_bytes) };
         let (traffic, client) = (option_name(self.traffic), option_name(self.client));
-        let full_size =
-            setup.shards >= 60 && setup.riders >= 40_000_000 && setup.archive_bytes >= 2_000_000_000_000;
+        let history =
+            setup.history_bytes.map_or(String::new(), |size| format!(", {} of history", bytes(size)));
+        let data_bytes = setup.archive_bytes + setup.history_bytes.unwrap_or(0);
+        let full_size = setup.shards >= 60 && setup.riders >= 40_000_000 && data_bytes >= 2_000_000_000_000;
         let scale = if full_size { "that of the target" } else { "smaller than the target" };
         vec![
             ("scale", format!("{scale} (60 shards, 40 million riders, 2 TB)")),
@@ -94,9 +101,21 @@ impl Report {
                 "delays",
                 format!("{} ms added to each link, {:.2} ms for a sync", setup.delay_ms, setup.sync_ms),
             ),
-            ("data", format!("{} riders, {archive} archive", count(setup.riders.into()))),
+            ("data", format!("{} riders, {archive} archive{history}", count(setup.riders.into()))),
             ("traffic", format!("{traffic}, {client} client, seed {}", self.seed)),
         ]
+    }
+}
+
+impl StoreReport {
+    fn summary(&self) -> String {
+        let Self { node, status, read_calls_per_booking: reads, .. } = self;
+        let (keys, runs) = (plural(status.keys, "key"), plural(status.runs, "run"));
+        let [size, index] = [self.bytes, status.index_bytes_on_disk].map(bytes);
+        format!(
+            "{node}: {reads:.1} read calls a booking; {size}, {keys}, {runs} ({} with no filter), {index} of index on disk",
+            status.unfiltered_runs
+        )
     }
 }
 

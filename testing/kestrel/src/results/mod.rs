@@ -3,6 +3,7 @@
 mod event;
 mod observed;
 mod series;
+mod stores;
 #[cfg(test)]
 mod tests;
 mod waits;
@@ -20,6 +21,7 @@ pub(crate) use event::{Criterion, Event};
 pub(crate) use observed::Observed;
 pub use observed::Setup;
 pub use series::Bucket;
+pub use stores::StoreReport;
 pub(crate) use waits::ms;
 pub use waits::{Waits, wait};
 
@@ -40,6 +42,8 @@ pub struct Report {
     pub cross_shard_p99_ms: f64,
     /// The processor time of all nodes, by the bookings committed.
     pub server_cpu_us_per_booking: f64,
+    /// The highest of that figure in `stores` among the replicas of the busiest shard.
+    pub read_calls_per_booking: Option<f64>,
     /// By the cores of the nodes' machines, busy or not.
     pub committed_per_s_per_core: f64,
     /// The processor time of the threads that offered the traffic, by the bookings offered.
@@ -78,6 +82,8 @@ pub struct Report {
     pub waits: Waits,
     /// The waits of those with keys on several shards.
     pub cross_shard_waits: Waits,
+    /// The waits of those that were due in each minute.
+    pub minutes: Vec<Waits>,
     /// How late the generator started bookings. This is part of their waits.
     pub lateness: Waits,
     /// The waits of reads of the hot counters.
@@ -86,6 +92,10 @@ pub struct Report {
     pub archive_read_waits: Waits,
     /// Each fault and surge, and how the bookings fared under it.
     pub events: Vec<EventReport>,
+    /// The shard that was home to the most bookings, or that `--history-shards busiest` means.
+    pub busiest_shard: u16,
+    /// Each node's store.
+    pub stores: Vec<StoreReport>,
     /// The audit in detail.
     pub findings: Findings,
     /// The shard by which `series` tells bystanders from the affected.
@@ -162,6 +172,8 @@ impl Report {
         let mut by_end: Vec<_> = record.last_attempts().map(|(train, last)| (train as u32, *last)).collect();
         by_end.sort_unstable_by_key(|(_, last)| last.ended_us);
         let (plan, bookings) = (&railway.plan, Bookings { railway, by_end: &by_end });
+        let (stores, busiest_shard) = (stores::of(bookings, &observed), railway.busiest_shard());
+        let busiest = stores.iter().filter(|store| store.shard == busiest_shard);
         let mut events: Vec<_> = observed.events.into_iter().map(|event| event.pinned(bookings)).collect();
         events.extend(plan.surge().map(Event::surge));
         events.sort_by_key(|event| event.at_us);
@@ -187,6 +199,7 @@ impl Report {
             p99_ms: waits.p99_ms,
             cross_shard_p99_ms: cross_shard_waits.p99_ms,
             server_cpu_us_per_booking: observed.cpu_us as f64 / in_time.max(1) as f64,
+            read_calls_per_booking: busiest.map(|store| store.read_calls_per_booking).reduce(f64::max),
             committed_per_s_per_core: committed_per_s / observed.setup.cores.max(1) as f64,
             generator_cpu_us_per_booking: record.cpu_us as f64 / waits.count.max(1) as f64,
             generator_threads: record.drivers,
@@ -206,10 +219,13 @@ impl Report {
             restarts: attempts as u64 - waits.count,
             waits,
             cross_shard_waits,
+            minutes: series::minutes(bookings),
             lateness: Waits::of(record.lateness_us.iter().copied()),
             counter_read_waits: Waits::of(record.counter_waits_us.iter().copied()),
             archive_read_waits: Waits::of(record.archive_waits_us.iter().copied()),
             events: events.iter().map(|event| event.report(bookings, &series)).collect(),
+            busiest_shard,
+            stores,
             findings,
             series_shard,
             series,

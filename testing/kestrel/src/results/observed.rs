@@ -1,7 +1,9 @@
 //! What was measured on the servers during a run.
 
+use std::collections::HashMap;
+
 use serde::Serialize;
-use skein_cluster::Order;
+use skein_cluster::{NodeStatus, Order};
 
 use super::Event;
 
@@ -30,6 +32,8 @@ pub struct Setup {
     pub riders: u32,
     /// The archive that the database held.
     pub archive_bytes: u64,
+    /// The names and values of the past bookings under the run's trains, if it asked for a history.
+    pub history_bytes: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -38,5 +42,9 @@ pub(crate) struct Observed {
     pub cpu_us: u64,
     pub elections: u64,
     pub handovers: u64,
+    /// By node.
+    pub read_calls: HashMap<String, u64>,
+    /// What each node last said.
+    pub nodes: HashMap<String, NodeStatus>,
     pub events: Vec<Event>,
 }

@@ -4,10 +4,11 @@ use serde::Serialize;
 use skein_data::ShardId;
 
 use super::{Bookings, Waits};
-use crate::clock::Micros;
+use crate::clock::{Micros, SECOND};
 use crate::record::NEVER;
 
 pub(super) const BUCKET: Micros = 100_000;
+const MINUTE: Micros = 60 * SECOND;
 
 /// A tenth of a second. Commits count where they were acknowledged; all else where the booking was due.
 #[derive(Clone, Debug, Serialize)]
@@ -28,6 +29,15 @@ pub struct Bucket {
     pub bystander_p99_ms: Option<f64>,
     /// The p99 of bookings with a key there.
     pub affected_p99_ms: Option<f64>,
+}
+
+/// The waits of the bookings that were due in each minute.
+pub(super) fn minutes(bookings: Bookings) -> Vec<Waits> {
+    let mut waits_us = vec![Vec::new(); bookings.railway.plan.duration_us().div_ceil(MINUTE) as usize];
+    for row in bookings.rows() {
+        waits_us[(row.last.booking.due_us / MINUTE) as usize].push(row.last.wait_us());
+    }
+    waits_us.into_iter().map(Waits::of).collect()
 }
 
 pub(super) fn of(bookings: Bookings, shard: ShardId) -> Vec<Bucket> {

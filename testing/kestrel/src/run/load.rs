@@ -22,10 +22,10 @@ const BATCHES_IN_FLIGHT: usize = 4;
 /// A shard takes writes as fast as its majority can. A slower follower would be left behind the log within seconds, and
 /// then copy snapshot after snapshot, each of which ties up twice its size on two disks. So the loading waits for it.
 const MAX_LAG_BLOCKS: u64 = 64;
-const BATCHES_BETWEEN_LOOKS: usize = 64;
+pub(super) const BATCHES_BETWEEN_LOOKS: usize = 64;
 const LOOK_TIME: Duration = Duration::from_millis(100);
 
-/// Loads everything that lives on `shards`, except for archive that an earlier run left there.
+/// Loads everything that lives on `shards`, except for archive that an earlier run left there, and for a history and its riders.
 pub(crate) fn load(
     railway: &Railway,
     map: &ClusterMap,
@@ -40,7 +40,11 @@ pub(crate) fn load(
             .flat_map(|rider| rider * PAGES_PER_RIDER..(rider + 1) * PAGES_PER_RIDER)
             .filter(|p| pages.contains(p))
     };
-    let all_riders: usize = shards.iter().map(|&shard| railway.riders[usize::from(shard)].len()).sum();
+    let riders_of = |shard: ShardId| match railway.plan.history {
+        None => &railway.riders[usize::from(shard)][..],
+        Some(_) => &[],
+    };
+    let all_riders: usize = shards.iter().map(|&shard| riders_of(shard).len()).sum();
     let all_pages = pages.end.saturating_sub(pages.start) * shards.len() as u64 / u64::from(railway.shards());
     let (riders_done, pages_done) = (AtomicU64::new(0), AtomicU64::new(0));
     let line = || {
@@ -51,14 +55,7 @@ pub(crate) fn load(
     };
     let load_shard = async |client: &Client, shard: ShardId| {
         client.write(expiry_index(railway, shard)).await?;
-        let riders = railway.riders[usize::from(shard)].chunks(RIDERS_PER_BATCH);
-        write_all(
-            client,
-            shard,
-            riders.map(|riders| (accounts(railway, riders), riders.len())),
-            &riders_done,
-        )
-        .await?;
+        write_accounts(railway, &railway.keys, client, shard, riders_of(shard), &riders_done).await?;
         let pages = batches(pages_of(shard), PAGES_PER_BATCH);
         write_all(client, shard, pages.map(|pages| (archive(&pages), pages.len())), &pages_done).await
     };
@@ -79,7 +76,7 @@ fn archived_pages(map: &ClusterMap) -> Result<u64, Error> {
     block_on(async { Ok(parse(client.get(ARCHIVE_MARK).await?.as_ref()).unwrap_or(0)) })
 }
 
-async fn write_all(
+pub(super) async fn write_all(
     client: &Client,
     shard: ShardId,
     batches: impl Iterator<Item = (Command, usize)>,
@@ -121,11 +118,22 @@ fn expiry_index(railway: &Railway, shard: ShardId) -> Command {
     }
 }
 
-fn accounts(railway: &Railway, riders: &[u32]) -> Command {
-    riders.iter().fold(Command::new("MSET"), |command, &rider| {
-        let command = command.key(railway.keys.wallet(rider)).integer(railway.opening_balance(rider));
-        command.key(railway.keys.points(rider)).integer(0)
-    })
+pub(super) async fn write_accounts(
+    railway: &Railway,
+    keys: &Keys,
+    client: &Client,
+    shard: ShardId,
+    riders: &[u32],
+    done: &AtomicU64,
+) -> Result<(), Error> {
+    let accounts = |riders: &[u32]| {
+        riders.iter().fold(Command::new("MSET"), |command, &rider| {
+            let command = command.key(keys.wallet(rider)).integer(railway.opening_balance(rider));
+            command.key(keys.points(rider)).integer(0)
+        })
+    };
+    let batches = riders.chunks(RIDERS_PER_BATCH).map(|riders| (accounts(riders), riders.len()));
+    write_all(client, shard, batches, done).await
 }
 
 fn archive(pages: &[u64]) -> Command {

@@ -5,6 +5,7 @@
 
 pub(crate) mod faults;
 pub(crate) mod load;
+mod load_history;
 mod monitor;
 mod peer;
 mod workers;
@@ -17,10 +18,11 @@ use skein_cluster::Target;
 
 use self::faults::FaultInjector;
 use self::load::{load, mark_archive};
+use self::load_history::load_history;
 pub use self::peer::bench_peer;
 pub use self::workers::Team;
 use self::workers::Workers;
-use crate::audit::audit;
+use crate::audit::{audit, audit_past};
 use crate::clock::Clock;
 use crate::drive::drive;
 use crate::format::count;
@@ -41,15 +43,20 @@ pub fn bench(
     let map = block_on(async { Ok(cluster.fetch_map().await?) })?;
     let workers = Workers::meet(team, plan, Layout::of(&map))?;
     let (worker, leads) = (workers.worker, workers.leads());
-    let railway = Arc::new(Railway::lay_out(plan.clone(), workers.layout.clone(), workers.run)?);
+    let mut railway = Railway::lay_out(plan.clone(), workers.layout.clone(), workers.run)?;
 
     let began = Instant::now();
     let shards: Vec<_> = (0..railway.shards()).skip(worker.index).step_by(worker.count).collect();
+    if plan.history.is_some() {
+        railway.keys = load_history(&railway, &map, &workers, &shards, tell)?;
+    }
+    let railway = Arc::new(railway);
     load(&railway, &map, &shards, tell)?;
     workers.finish_loading()?;
     let archive_bytes = if leads { mark_archive(&railway, &map)? } else { 0 };
     let (riders, took_s) = (count(railway.rider_count().into()), began.elapsed().as_secs_f64());
-    tell(Progress::Note(format!("Loaded {riders} riders in {took_s:.1} s. The sale opens.")));
+    let history = if plan.history.is_some() { " and the history" } else { "" };
+    tell(Progress::Note(format!("Loaded {riders} riders{history} in {took_s:.1} s. The sale opens.")));
     workers.start_together()?;
 
     let clock = Clock::starting_soon();
@@ -67,7 +74,10 @@ pub fn bench(
     observed.setup.archive_bytes = archive_bytes;
 
     let began = Instant::now();
-    let findings = audit(&railway, &map, &record, tell)?;
+    let mut findings = audit(&railway, &map, &record, tell)?;
+    if plan.history.is_some() {
+        observed.setup.history_bytes = Some(audit_past(&railway, &map, &mut findings)?);
+    }
     let (keys, took_s) = (count(findings.keys_checked), began.elapsed().as_secs_f64());
     tell(Progress::Note(format!("Audited {keys} keys in {took_s:.1} s.")));
     Ok(Some(Report::new(&railway, &record, observed, findings)))

@@ -20,6 +20,7 @@ pub(crate) fn watch(cluster: &RemoteCluster, plan: &Plan, clock: Clock) -> Resul
     let mut observed = Observed::default();
     let mut latest = HashMap::<String, NodeStatus>::new();
     let mut syncs_us = Vec::new();
+    let read_calls = |status: &NodeStatus| status.store.map_or(0, |store| store.read_calls);
     let mut previous: Option<(Micros, ClusterStatus)> = None;
     for due_us in (0..plan.duration_us()).step_by(period).chain([plan.duration_us()]) {
         clock.block_until(due_us);
@@ -31,11 +32,14 @@ pub(crate) fn watch(cluster: &RemoteCluster, plan: &Plan, clock: Clock) -> Resul
                 // The counters start again from zero with the process.
                 let restarted = now.cpu_us < before.cpu_us
                     || now.elections < before.elections
-                    || now.handovers < before.handovers;
+                    || now.handovers < before.handovers
+                    || read_calls(now) < read_calls(&before);
                 let before = if restarted { NodeStatus::default() } else { before };
                 observed.cpu_us += now.cpu_us - before.cpu_us;
                 observed.elections += now.elections - before.elections;
                 observed.handovers += now.handovers - before.handovers;
+                *observed.read_calls.entry(now.id.clone()).or_default() +=
+                    read_calls(now) - read_calls(&before);
                 syncs_us.push(now.save_us);
             }
         }
@@ -52,7 +56,7 @@ pub(crate) fn watch(cluster: &RemoteCluster, plan: &Plan, clock: Clock) -> Resul
     syncs_us.sort_unstable();
     observed.setup.sync_ms = syncs_us.get(syncs_us.len() / 2).map_or(0.0, |&median| median as f64 / 1e3);
     describe(&mut observed.setup, config, &latest);
-    Ok(observed)
+    Ok(Observed { nodes: latest, ..observed })
 }
 
 fn describe(setup: &mut Setup, config: &Config, statuses: &HashMap<String, NodeStatus>) {

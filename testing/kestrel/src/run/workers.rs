@@ -8,7 +8,7 @@
 //! worker 0                 ◀─ the run's name and layout  ◀─ all loaded              audits and reports
 //! ```
 //!
-//! The run starts a fixed time after "all loaded", so the machines' clocks need not agree.
+//! A history adds two rounds to the loading. The run starts a fixed time after "all loaded", so the machines' clocks need not agree.
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -87,6 +87,19 @@ impl Workers {
         send(&stream, &(team.worker, plan))?;
         let (run, layout) = receive(&stream)?;
         Ok(Self { worker: team.worker, run, layout, streams: vec![stream] })
+    }
+
+    /// Has worker 0 `decide` something, and returns that at every worker.
+    pub fn agree<T: Serialize + DeserializeOwned>(
+        &self,
+        decide: impl FnOnce() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        if !self.leads() {
+            return receive(&self.streams[0]).map_err(Error::Workers);
+        }
+        let decision = decide()?;
+        self.streams.iter().try_for_each(|stream| send(stream, &decision)).map_err(Error::Workers)?;
+        Ok(decision)
     }
 
     /// The first half of the barrier before the run: returns, at worker 0, once all have loaded.

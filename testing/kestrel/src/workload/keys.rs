@@ -2,7 +2,10 @@
 //!
 //! Every key of a run starts with the run's random name, so that each run has fresh data on a cluster that
 //! has been used before. The name stands outside the `{tag}`, and so has no say in where a key lives. Only
-//! the archive, which nothing changes, is shared between runs.
+//! the archive and the history, which nothing changes, are shared between runs.
+//!
+//! Beside a history the name comes last. A store keeps together the keys that begin alike, so it then sees the
+//! families of keys that an application would give it, and a sale's seats lie among those of the past.
 
 /// A key or a short value, built without allocating. The longest, a seat's key, has under 50 bytes.
 #[derive(Clone, Debug)]
@@ -19,10 +22,15 @@ impl Default for Name {
 
 impl Name {
     #[inline]
-    pub fn text(mut self, text: &str) -> Self {
-        self.bytes[self.length..][..text.len()].copy_from_slice(text.as_bytes());
-        self.length += text.len();
+    fn bytes(mut self, bytes: &[u8]) -> Self {
+        self.bytes[self.length..][..bytes.len()].copy_from_slice(bytes);
+        self.length += bytes.len();
         self
+    }
+
+    #[inline]
+    pub fn text(self, text: &str) -> Self {
+        self.bytes(text.as_bytes())
     }
 
     #[inline]
@@ -57,11 +65,30 @@ pub(crate) const ARCHIVE_MARK: &str = "past:pages";
 #[derive(Clone, Debug)]
 pub(crate) struct Keys {
     prefix: Name,
+    suffix: Name,
 }
 
 impl Keys {
     pub fn new(run: u32) -> Self {
-        Self { prefix: Name::default().text(&format!("{run:08x}:")) }
+        Self { prefix: Name::default().text(&format!("{run:08x}:")), suffix: Name::default() }
+    }
+
+    pub fn in_history(run: u32) -> Self {
+        Self { prefix: Name::default(), suffix: Name::default().text(&format!(":{run:08x}")) }
+    }
+
+    pub fn of_the_past() -> Self {
+        Self { prefix: Name::default(), suffix: Name::default().text(":past") }
+    }
+
+    /// Holds how many past bookings the train has.
+    pub fn past_mark(train: u32) -> Name {
+        Name::default().text("history:{").number(train).text("}")
+    }
+
+    #[inline]
+    fn ended(&self, name: Name) -> Name {
+        name.bytes(self.suffix.as_ref())
     }
 
     #[inline]
@@ -70,45 +97,45 @@ impl Keys {
     }
 
     pub fn fare(&self, train: u32) -> Name {
-        self.tagged("fare:", train)
+        self.ended(self.tagged("fare:", train))
     }
 
     /// `seat` counts through the train's departures.
     pub fn seat(&self, train: u32, seat: u32) -> Name {
         let (departure, number) = (seat / SEATS_PER_DEPARTURE, seat % SEATS_PER_DEPARTURE);
-        self.tagged("seat:", train).text(":").number(departure).text(":").number(number)
+        self.ended(self.tagged("seat:", train).text(":").number(departure).text(":").number(number))
     }
 
     pub fn sold(&self, train: u32, departure: u32) -> Name {
-        self.tagged("sold:", train).text(":").number(departure)
+        self.ended(self.tagged("sold:", train).text(":").number(departure))
     }
 
     pub fn booking(&self, train: u32, id: u32) -> Name {
-        self.tagged("booking:", train).text(":").number(id)
+        self.ended(self.tagged("booking:", train).text(":").number(id))
     }
 
     /// A booking that starts again does so under a new token.
     pub fn token(&self, train: u32, id: u32, round: u8) -> Name {
         let first = self.tagged("", train).text(":").number(id);
-        if round == 0 { first } else { first.text(".").number(round) }
+        self.ended(if round == 0 { first } else { first.text(".").number(round) })
     }
 
     pub fn wallet(&self, rider: u32) -> Name {
-        self.tagged("wallet:", rider)
+        self.ended(self.tagged("wallet:", rider))
     }
 
     pub fn points(&self, rider: u32) -> Name {
-        self.tagged("points:", rider)
+        self.ended(self.tagged("points:", rider))
     }
 
     /// The hot counter that every booking adds to.
     pub fn total(&self, tag: u32) -> Name {
-        self.tagged("total:", tag)
+        self.ended(self.tagged("total:", tag))
     }
 
     /// The hot counter that every booking draws on.
     pub fn stock(&self, tag: u32) -> Name {
-        self.tagged("stock:", tag)
+        self.ended(self.tagged("stock:", tag))
     }
 
     pub fn page(page: u64) -> Name {

@@ -4,12 +4,14 @@
 //! under. [`Arrivals`] then draws who comes when, wanting what.
 
 mod keys;
+mod past;
 mod plan;
 mod railway;
 mod traffic;
 
 pub(crate) use keys::{ARCHIVE_MARK, Keys, Name, PAGE_BYTES, PAGES_PER_RIDER, SEATS_PER_DEPARTURE, parse};
+pub(crate) use past::{PAST_BOOKING_BYTES, Past};
 pub(crate) use plan::{AFTERMATH, BOUND};
-pub use plan::{Fault, Plan, Style, Traffic};
+pub use plan::{Fault, History, HistoryShards, Plan, Style, Traffic};
 pub(crate) use railway::{Booking, Layout, Purpose, Railway, STOCK, TRAINS_PER_SHARD};
 pub(crate) use traffic::{Arrivals, poisson_gap_us};

@@ -18,6 +18,10 @@ pub(crate) const AFTERMATH: Micros = 5 * SECOND;
 const LONGEST_RUN: Duration = Duration::from_secs(3_600);
 const SURGE: Micros = 10 * SECOND;
 const MAX_DEFAULT_RIDERS: u64 = 40_000_000;
+/// The target has 40 million riders beside 2 TB.
+const HISTORY_BYTES_PER_RIDER: u64 = 50_000;
+/// With more, a train would run out of numbers for its bookings.
+pub(super) const MAX_SHARD_HISTORY_BYTES: u64 = 3_000_000_000_000;
 
 /// A run's settings. All the workers of one run must have the same.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,18 +32,54 @@ pub struct Plan {
     pub duration: Duration,
     /// Decides every arrival. The busiest shard is this modulo the number of shards.
     pub seed: u64,
-    /// How many riders have accounts; by default one for every four bookings.
+    /// How many riders have accounts; by default one for every four bookings, or as many as go with the history.
     pub riders: Option<u32>,
     /// How much archive to load beside the accounts.
     pub archive_bytes: u64,
     /// Reads of random archive pages each second.
     pub archive_reads: u32,
+    /// The past bookings to load, unless an earlier run has.
+    pub history: Option<History>,
     /// What the riders do.
     pub traffic: Traffic,
     /// How they talk to the cluster.
     pub style: Style,
     /// What goes wrong meanwhile.
     pub fault: Option<Fault>,
+}
+
+/// How much history a run wants to find.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// The size of its names and values, on all of `shards` together.
+    pub bytes: u64,
+    /// Where it lies.
+    pub shards: HistoryShards,
+}
+
+/// Which shards hold the history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
+pub enum HistoryShards {
+    /// The busiest shard has all of it
+    Busiest,
+    /// Each shard has an equal part
+    #[default]
+    All,
+}
+
+impl History {
+    /// The part of each shard that has one.
+    pub(super) fn shard_bytes(self, shards: u16) -> u64 {
+        match self.shards {
+            HistoryShards::Busiest => self.bytes,
+            HistoryShards::All => self.bytes / u64::from(shards),
+        }
+    }
+
+    /// How many riders go with it, if every shard has as many as a full one.
+    fn riders(self, shards: u16) -> u64 {
+        self.shard_bytes(shards) / HISTORY_BYTES_PER_RIDER * u64::from(shards)
+    }
 }
 
 /// What the riders do.
@@ -137,6 +177,7 @@ impl Plan {
             riders: None,
             archive_bytes: 0,
             archive_reads: 0,
+            history: None,
             traffic: Traffic::default(),
             style: Style::default(),
             fault: None,
@@ -177,7 +218,8 @@ impl Plan {
 
     pub(crate) fn rider_count(&self, shards: u16) -> u32 {
         let bookings = u64::from(self.rate) * self.duration.as_secs();
-        let sized = (bookings / 4).clamp(1_000 * u64::from(shards), MAX_DEFAULT_RIDERS);
+        let sized = self.history.map_or(bookings / 4, |history| history.riders(shards));
+        let sized = sized.clamp(1_000 * u64::from(shards), MAX_DEFAULT_RIDERS);
         self.riders.unwrap_or(sized as u32)
     }
 

@@ -10,6 +10,7 @@ use skein_client::ClusterMap;
 use skein_data::{SLOTS, ShardId, SlotMap, slot_of};
 
 use super::keys::{Keys, Name, PAGE_BYTES};
+use super::plan::MAX_SHARD_HISTORY_BYTES;
 use super::{Plan, Traffic};
 use crate::Error;
 use crate::clock::Micros;
@@ -22,7 +23,7 @@ const FULL_WALLET: i64 = 1_000_000;
 const LOWEST_FARE: u64 = 20;
 /// The fares from 20 to 200. It is a prime, which [`Railway::fare`] relies on.
 const FARES: u64 = 181;
-const RECEIPT_BYTES: usize = 200;
+pub(super) const RECEIPT_BYTES: usize = 200;
 /// What the hot counter that is drawn on starts with: more than any run can use up.
 pub(crate) const STOCK: i64 = 1_000_000_000_000;
 
@@ -35,9 +36,10 @@ pub(crate) enum Purpose {
     Receipt,
     Page,
     Reads,
+    Past,
 }
 
-fn stream(seed: u64, purpose: Purpose, index: u64) -> Rng {
+pub(super) fn stream(seed: u64, purpose: Purpose, index: u64) -> Rng {
     let scramble = |value: u64| Rng::with_seed(value).u64(..);
     Rng::with_seed(scramble(scramble(scramble(seed) ^ purpose as u64) ^ index))
 }
@@ -108,6 +110,9 @@ impl Railway {
     }
 
     pub fn lay_out(plan: Plan, Layout { shards, owners }: Layout, run: u32) -> Result<Self, Error> {
+        if plan.history.is_some_and(|history| history.shard_bytes(shards) > MAX_SHARD_HISTORY_BYTES) {
+            return Err(Error::Plan("give a --history of at most 3TB for each shard".into()));
+        }
         let shard_of = |tag: u32| owners[usize::from(slot_of(itoa::Buffer::new().format(tag).as_bytes()))];
         let rider_shards: Vec<_> = (0..plan.rider_count(shards)).map(shard_of).collect();
         let mut riders = vec![Vec::new(); shards.into()];
@@ -208,8 +213,10 @@ impl Railway {
         (LOWEST_FARE + (first + changes * stride) % FARES) as u8
     }
 
+    /// Beside a history it is the same for every seed, because an earlier run loads the accounts.
     pub fn opening_balance(&self, rider: u32) -> i64 {
-        if self.random(Purpose::Wallet, rider.into()).u32(..100) == 0 { 0 } else { FULL_WALLET }
+        let seed = if self.plan.history.is_some() { 0 } else { self.plan.seed };
+        if stream(seed, Purpose::Wallet, rider.into()).u32(..100) == 0 { 0 } else { FULL_WALLET }
     }
 
     /// A booking's record: the fare, and as much of the [`particulars`](Self::particulars) as then fits.

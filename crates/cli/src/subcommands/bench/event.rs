@@ -10,7 +10,8 @@ use super::{Args, require_clean, show, write};
 #[derive(clap::Args)]
 #[command(next_help_heading = "A popular event")]
 #[group(id = "event_options", requires = "event", conflicts_with_all = [
-    "rate", "workload", "traffic", "client", "fault", "seed", "riders", "archive", "archive_reads", "worker", "report",
+    "rate", "workload", "traffic", "client", "fault", "seed", "riders", "archive", "archive_reads", "history",
+    "worker", "report",
 ])]
 pub struct Options {
     /// Sell one event instead, as fast as it goes, by a script that draws each ticket from a hot key in this way

@@ -14,7 +14,9 @@ use clap::ValueEnum;
 use clap::builder::{PossibleValue, PossibleValuesParser};
 use humantime::parse_duration;
 use skein_kestrel::transfers::FaultKind;
-use skein_kestrel::{Fault, Findings, Plan, Progress, Report, Style, Team, Traffic, Worker};
+use skein_kestrel::{
+    Fault, Findings, History, HistoryShards, Plan, Progress, Report, Style, Team, Traffic, Worker,
+};
 
 use crate::options::TargetArgs;
 
@@ -41,7 +43,7 @@ pub struct Args {
     /// Decides every arrival, and a random --workload. The busiest shard is this modulo the number of shards
     #[arg(long, value_name = "N", default_value_t = 0)]
     seed: u64,
-    /// Number of rider accounts [default: one for every four bookings]
+    /// Number of rider accounts [default: one for every four bookings, or in proportion to the --history]
     #[arg(long, value_name = "N")]
     riders: Option<u32>,
     /// Size of the cold archive data that is loaded as well, such as 30GB. Later runs reuse it
@@ -50,6 +52,12 @@ pub struct Args {
     /// Reads of random archive pages each second
     #[arg(long, value_name = "N", default_value_t = 0)]
     archive_reads: u32,
+    /// Size of the past seats and bookings that fill the store with small rows, such as 30GB. Later runs reuse them
+    #[arg(long, value_name = "SIZE")]
+    history: Option<ByteSize>,
+    /// Which shards hold that history between them
+    #[arg(long, value_name = "WHICH", value_enum, default_value_t, requires = "history")]
+    history_shards: HistoryShards,
     /// Be worker I (from 0) of N that share the run. Give them all the same options; worker 0 reports
     #[arg(long, value_name = "I/N", requires = "gather")]
     worker: Option<Worker>,
@@ -91,7 +99,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let fault = fault.map(|name| Fault::from_str(&name, false).ok().context("this fault needs a --workload"));
     let fault = fault.transpose()?;
     let archive_bytes = args.archive.map_or(0, |size| size.as_u64());
-    let plan = Plan { rate, duration, seed, riders, archive_bytes, archive_reads, traffic, style, fault };
+    let history = args.history.map(|size| History { bytes: size.as_u64(), shards: args.history_shards });
+    let plan =
+        Plan { rate, duration, seed, riders, archive_bytes, archive_reads, history, traffic, style, fault };
     let team = args.worker.zip(args.gather).map(|(worker, gather)| Team { worker, gather });
     let target = args.target.find()?;
     match skein_kestrel::bench(&target, &plan, team.as_ref(), &show)? {

@@ -34,6 +34,8 @@ pub(in crate::store) struct FileManager {
     pub rate_limiter: RateLimiter,
     /// The most that one filter may take.
     pub filter_bytes: u64,
+    /// How often any table has been read.
+    pub read_calls: AtomicU64,
     /// What the hash indexes take, and may take.
     reserved_bytes: AtomicU64,
     memory_bytes: u64,
@@ -74,6 +76,7 @@ impl FileManager {
             label,
             rate_limiter: RateLimiter::new(),
             filter_bytes,
+            read_calls: 0.into(),
             reserved_bytes: 0.into(),
             memory_bytes,
             spares,

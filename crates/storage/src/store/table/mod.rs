@@ -22,6 +22,7 @@ mod spares;
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -174,6 +175,10 @@ impl Table {
         self.buckets.get().is_some()
     }
 
+    pub fn index_bytes_on_disk(&self) -> u64 {
+        if self.has_hash_index() { 0 } else { u64::from(self.metadata.buckets) * BUCKET_BYTES as u64 }
+    }
+
     fn buckets(&self) -> &[Bucket] {
         self.buckets.get().map_or(&[], |buckets| buckets)
     }
@@ -282,6 +287,7 @@ impl Table {
         if matches!(mode, ReadMode::CachedOnly | ReadMode::CachedOfAnySize | ReadMode::ReadAhead)
             && let Some(was_cached) = self.handle.read_if_cached(bytes, offset)
         {
+            self.file.file_manager.read_calls.fetch_add(1, Relaxed);
             if !was_cached && mode == ReadMode::ReadAhead {
                 self.handle.read_ahead(bytes.len(), offset);
             }
@@ -292,6 +298,7 @@ impl Table {
 
     /// A sector that the disk cannot read is damage like any other.
     fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
+        self.file.file_manager.read_calls.fetch_add(1, Relaxed);
         self.handle.read_exact_at(bytes, offset).map_err(|error| self.damaged(error.to_string()))
     }
 

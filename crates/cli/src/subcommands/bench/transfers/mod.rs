@@ -39,7 +39,9 @@ pub enum Member {
 // Each option overrides what the workload would have had. A doc comment here would show in `--help`.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Transfer workloads")]
-#[group(requires = "workload", conflicts_with_all = ["traffic", "riders", "archive", "archive_reads", "worker", "report"])]
+#[group(requires = "workload", conflicts_with_all = [
+    "traffic", "riders", "archive", "archive_reads", "history", "worker", "report",
+])]
 pub struct Options {
     /// Run transfers between accounts instead of bookings. The options below change the workload
     #[arg(long, value_name = "NAME", value_enum)]

@@ -12,6 +12,8 @@ use skein_data::{Answer, Condition, Key, Op, Rejection, Step, Transaction};
 
 use crate::*;
 
+mod history;
+
 pub(crate) fn plan() -> Plan {
     Plan::new(1_000, Duration::from_millis(1_500))
 }
