@@ -19,7 +19,7 @@ Four things were meant to get weaker: late writes behind a proxy that hides a lo
 | Five tests that a node which is unsure of its level refuses, and that an import stops before it writes | They used consumer groups, which no running level lacks. But level 4 adds databases, and needs the same rules. No test set `doubts_level` any more | Ported to databases |
 | The only comparison of a group's `lag` with Redis | It ran at level 2. Its twin hides the lag, even without a trim | Compared in runs without removals |
 | The mutant `SuccessorWithdraws` | Its test did not catch it, and it was renamed for a lesser bug. Its rule is the main one of the new pipelines | Back, with a test that does |
-| Job queues on database 0, in CI | They moved to database 1, but programs that follow the old manual must keep working | Open. Only consumer groups still run there |
+| Job queues on database 0, in CI | They moved to database 1, but programs that follow the old manual must keep working | BullMQ runs there again, with its tag |
 
 The first came from two changes that were each right alone. One retired the last command that a level could lack, while the other added the next.
 
