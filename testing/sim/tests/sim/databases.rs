@@ -149,6 +149,26 @@ fn a_flush_during_its_databases_move_leaves_no_key_on_the_target() -> TestResult
 }
 
 #[test]
+fn a_flush_from_a_node_with_an_old_map_follows_its_database() -> TestResult {
+    let stage = &mut Stage::new()?;
+    let flusher = stage.open("SELECT 1; SET k 1")?;
+    let has_moved = |stage: &Stage| stage.cluster.world.latest_map().shard_of(&Database::ALL[1].key("")) == 2;
+    stage.order_move(1, ("s1a", 2), 1 << 30)?;
+    let mut ms_left = 10_000;
+    while !has_moved(stage) {
+        ms_left -= 1;
+        ensure(ms_left > 0, "no move")?;
+        stage.run(1)?;
+    }
+    for other in stage.cluster.world.nodes() {
+        stage.cluster.world.hold(other, node("s0b")?, 50_000);
+    }
+    stage.send(flusher, "FLUSHDB")?;
+    stage.expect(flusher, "")?;
+    stage.ask("SELECT 1; EXISTS k", ":0")
+}
+
+#[test]
 fn a_database_needs_only_its_own_shard() -> TestResult {
     let stage = &mut Stage::new()?;
     stage.ask("SELECT 2; SET a 2", "")?;
