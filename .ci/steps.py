@@ -106,6 +106,9 @@ def simulations() -> list[Step]:
         options = " ".join(f"--{mode}" for mode in modes.split("-"))
         sweeps[modes] = f"{options} --seeds 2000..5000"
         sweeps[f"storage-{modes}"] = f"--storage {options} --seeds 0..200"
+    sweeps["databases"] = "--databases --seeds 0..3000"
+    for mode, seeds in {"moves": 500, "resize": 600, "lifetimes": 400, "storage": 150, "sessions": 30}.items():
+        sweeps[f"databases-{mode}"] = f"--databases --{mode} --seeds 0..{seeds}"
 
     exhaustive = f"{TEST} --quiet --test exhaustive --"
     names = f"{exhaustive} --list no_course | sed -n 's/: test$//p'"
