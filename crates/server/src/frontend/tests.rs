@@ -316,6 +316,13 @@ fn the_hosts_of_frontends_take_no_permits_from_wide_pipelines() {
     assert_eq!(Arc::strong_count(&permits(&copies[1])), 3, "the node's own, and those two");
 }
 
+/// Gives the replica's two answers to a subscription: that the node gets its messages, and then that the leaders count it.
+fn confirm_subscription(frontend: &mut Clients, client: u64) {
+    frontend.on_heard(Heard::Joined(client));
+    take_up(frontend, 1);
+    frontend.on_heard(Heard::Counted { client, has_room: true });
+}
+
 #[test]
 fn matching_messages_against_many_patterns_is_spread_over_turns() {
     let (folder, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
@@ -334,7 +341,7 @@ fn matching_messages_against_many_patterns_is_spread_over_turns() {
         (turns.expect(end), output)
     };
     let (_, id) = turns_until(&mut frontend, "\r\n");
-    frontend.on_heard(Heard::Joined(id[1..].trim().parse().unwrap()));
+    confirm_subscription(&mut frontend, id[1..].trim().parse().unwrap());
     turns_until(&mut frontend, ":1000\r\n");
 
     let messages = std::iter::repeat_n(&b"other"[..], 1_000).chain([&b"7:a"[..]]).map(|channel| {
@@ -355,9 +362,10 @@ fn a_large_message_to_many_subscribers_is_spread_over_turns() {
         Vec::from_iter(["SUBSCRIBE c", "PSUBSCRIBE c*", "PSUBSCRIBE *"].repeat(3).iter().map(|command| {
             let mut stream =
                 BufReader::new(connect(&node, &mut frontend, &format!("CLIENT ID\r\n{command}\r\n")));
+            stream.get_ref().set_read_timeout(Some(Duration::from_secs(30))).unwrap();
             take_up(&mut frontend, 1);
             let mut lines = stream.by_ref().lines().map(Result::unwrap);
-            frontend.on_heard(Heard::Joined(lines.next().unwrap()[1..].parse().unwrap()));
+            confirm_subscription(&mut frontend, lines.next().unwrap()[1..].parse().unwrap());
             take_up(&mut frontend, 1);
             assert!(lines.any(|line| line == ":1"));
             stream
