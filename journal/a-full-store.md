@@ -63,8 +63,16 @@ so the audit can check any of them, whatever the seed.
 The store counts each read of a table in one shared counter, next to a system call that costs far more. `/proc/self/io` would need no code, but it also counts pipes, sockets and the log, and only on Linux.
 The report divides by the bookings with a key on that shard, and has a figure for each replica, because a follower that has copied a snapshot can read much more than its peer.
 
+## Tokens and reboots
+
+Only a transaction makes a token, so `--tokens` commits one for each. It adds to a counter of its train, whose TTL is that of the first token. Later runs load the difference, and begin again once it has expired.
+
+The three reboots drop a node's files from the page cache, and erase its seal. `skein fault reboot` still keeps the cache, since many tests of recovery use it and have no need to be slower.
+
+Both were tried only at a small size. With 100 MB of history and 360,000 tokens, one replica committed again 0.8 s after `shard-reboot`. Its cached files went from 152 MB before that run to 80 after it.
+
 ## Not built
 
 - **A bound on the page cache.** These read calls were all served from it. Dropping tables at intervals is harsher than the kernel's own choice, so a memory cgroup is the better tool.
 - **A slow volume.**
-- **An hour's tokens, and reboots as faults.**
+- **Tokens that expire during the sale.** A token is kept for an hour after its outcome, so a client cannot age one. `--tokens` loads their number, with shorter saved replies than a booking's.

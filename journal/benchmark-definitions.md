@@ -66,8 +66,11 @@ bookings are held to the usual bound.
 | `stutter` | Whoever leads is paused for 200 ms, once a second, ten times. | 50 ms | may wait |
 | `follower-kill`, `follower-pause` | The same for a follower. | 50 ms | everyone's p99 within 50 ms |
 | `follower-wipe` | A follower restarts with an empty disk. Judged to the run's end. | 50 ms | everyone's p99 within 50 ms |
+| `follower-reboot` | A follower is killed, and restarted without its page cache and seal. Judged to the run's end. | 50 ms | everyone's p99 within 50 ms |
+| `shard-reboot` | The same for all its replicas at once. Judged for 10 s. | 50 ms | may wait |
 | `shard-down` | All its replicas are killed, and restarted after 30 s. | 50 ms | 99% of new ones refused within 1 s |
 | `rolling-restart` | Every node gets SIGTERM and is restarted, each once the last is back; with over 8 shards, several shards' at a time. | | everyone's p99 within 50 ms, and nobody refused |
+| `rolling-reboot` | The same, without their page cache and seals. | | the same |
 | `crash-all` | Every node is killed and restarted. | none | only the audit counts |
 | `outside` | You inject the faults; see below. | 50 ms | as for a leader or a follower |
 

@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, RemoteCluster, Spec};
 use tempfile::TempDir;
 
@@ -51,6 +52,33 @@ fn a_history_that_outgrows_memory_shows_in_the_report() {
     assert!(full["read_calls_per_booking"].as_f64() > empty["read_calls_per_booking"].as_f64());
     assert!(cluster.metric("s1a", "skein_store_read_calls_total", |_| true) >= figure(1, "read_calls"));
     assert_eq!(full["minutes"][0], full["waits"]);
+}
+
+#[test]
+fn past_tokens_are_loaded_once_and_counted_while_they_are_kept() {
+    let cluster = Cluster::start(1);
+    let number = |command: &str| match cluster.ask("s0a", &[command]) {
+        Reply::Integer(number) => number,
+        other => panic!("{other:?}"),
+    };
+    // The busiest train has 27.8% of 300 bookings a second.
+    for (time, tokens) in [("10s", 833), ("10s", 833), ("20s", 1_666)] {
+        bench(&cluster, &format!("--duration 200ms --history 0 --tokens {time}"));
+        assert_eq!(number("INCRBY history:{0}:tokens 0"), tokens);
+    }
+    assert!((1..=3_600).contains(&number("TTL history:{0}:tokens")));
+    let mut too_many = skein(cluster.local.dir(), "bench --rate 1 --history 0 --tokens 2h");
+    fails_saying(&mut too_many, "keeps tokens for 3600s");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn bookings_and_their_history_survive_reboots() {
+    let cluster = Cluster::start(1);
+    for (fault, seconds) in [("follower-reboot", 6), ("shard-reboot", 11), ("rolling-reboot", 30)] {
+        let report = bench(&cluster, &format!("--duration {seconds}s --history 5MB --fault {fault}"));
+        assert!(report["events"][0]["what"].as_str().unwrap().contains("rebooted"));
+    }
 }
 
 #[test]

@@ -16,6 +16,7 @@
 mod fault;
 mod guard;
 mod lifecycle;
+mod page_cache;
 mod ports;
 mod process;
 mod resizing;

@@ -90,6 +90,8 @@ impl Report {
         let (traffic, client) = (option_name(self.traffic), option_name(self.client));
         let history =
             setup.history_bytes.map_or(String::new(), |size| format!(", {} of history", bytes(size)));
+        let tokens =
+            if setup.tokens_s == 0.0 { String::new() } else { format!(", {} s of tokens", setup.tokens_s) };
         let data_bytes = setup.archive_bytes + setup.history_bytes.unwrap_or(0);
         let full_size = setup.shards >= 60 && setup.riders >= 40_000_000 && data_bytes >= 2_000_000_000_000;
         let scale = if full_size { "that of the target" } else { "smaller than the target" };
@@ -101,7 +103,7 @@ impl Report {
                 "delays",
                 format!("{} ms added to each link, {:.2} ms for a sync", setup.delay_ms, setup.sync_ms),
             ),
-            ("data", format!("{} riders, {archive} archive{history}", count(setup.riders.into()))),
+            ("data", format!("{} riders, {archive} archive{history}{tokens}", count(setup.riders.into()))),
             ("traffic", format!("{traffic}, {client} client, seed {}", self.seed)),
         ]
     }

@@ -34,6 +34,8 @@ pub struct Setup {
     pub archive_bytes: u64,
     /// The names and values of the past bookings under the run's trains, if it asked for a history.
     pub history_bytes: Option<u64>,
+    /// How many seconds of its rate had left their tokens before it began.
+    pub tokens_s: f64,
 }
 
 #[derive(Debug, Default)]

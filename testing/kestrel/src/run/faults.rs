@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use skein_cluster::Fault::{Cut, Heal, Kill, Pause, Restart, Resume, Stop, Wipe};
+use skein_cluster::Fault::{Cut, Heal, Kill, Pause, Reboot, Restart, Resume, Stop, Wipe};
 use skein_cluster::{ClusterStatus, LocalCluster, RemoteCluster, Role, ShardConfig};
 use skein_data::ShardId;
 
@@ -31,7 +31,9 @@ pub(crate) struct FaultInjector<'a> {
 
 impl<'a> FaultInjector<'a> {
     pub fn new(cluster: &'a LocalCluster, fault: Fault) -> Result<Self, Error> {
-        if cluster.config().replicas() == 1 && !matches!(fault, Fault::ShardDown | Fault::CrashAll) {
+        if cluster.config().replicas() == 1
+            && !matches!(fault, Fault::ShardDown | Fault::ShardReboot | Fault::CrashAll)
+        {
             return Err(Error::Plan("this fault needs followers; use a cluster with --replicas 3".into()));
         }
         Ok(Self { cluster, fault })
@@ -71,6 +73,16 @@ impl<'a> FaultInjector<'a> {
                 // The rebuild may take any time, and none of it may show.
                 Ok(vec![Event { until_us: end_us, ..wiped }])
             }
+            Fault::FollowerReboot => {
+                let victim = scene.aim(false, from_us)?;
+                let rebooted = scene.blow(from_us, &victim, &[Kill, Reboot], "rebooted")?;
+                Ok(vec![Event { until_us: end_us, ..rebooted }])
+            }
+            Fault::ShardReboot => {
+                let victim = scene.all_of(Some(scene.shard), Criterion::Contained);
+                let rebooted = scene.blow(from_us, &victim, &[Kill, Reboot], "rebooted")?;
+                Ok(vec![Event { until_us: to_us + AFTERMATH, ..rebooted }])
+            }
             Fault::Stutter => scene.stutter(from_us, to_us).map(|event| vec![event]),
             Fault::ShardDown => {
                 let victim = scene.all_of(Some(scene.shard), Criterion::Outage);
@@ -83,7 +95,8 @@ impl<'a> FaultInjector<'a> {
                 let crash = scene.blow(from_us, &victim, &[Kill, Restart], "killed and restarted")?;
                 Ok(vec![Event { until_us: to_us + AFTERMATH, ..crash }])
             }
-            Fault::RollingRestart => scene.roll(end_us).map(|event| vec![event]),
+            Fault::RollingRestart => scene.roll(Restart, "restarted", end_us).map(|event| vec![event]),
+            Fault::RollingReboot => scene.roll(Reboot, "rebooted", end_us).map(|event| vec![event]),
             Fault::Outside => Ok(Vec::new()),
         }
     }
@@ -160,19 +173,27 @@ impl FaultRun<'_> {
     /// Does each of `actions` to all of `nodes` at once.
     fn apply(&self, nodes: &[String], actions: &[Action]) -> Result<(), Error> {
         actions.iter().try_for_each(|&action| match nodes {
-            [node] => Ok(self.cluster.fault(action, node)?),
-            _ => on_threads(nodes.len(), |node| Ok(self.cluster.fault(action, &nodes[node])?)).map(drop),
+            [node] => self.apply_to(node, action),
+            _ => on_threads(nodes.len(), |node| self.apply_to(&nodes[node], action)).map(drop),
         })
     }
 
+    /// A node that is to be rebooted has been stopped, so nothing reads its files in again.
+    fn apply_to(&self, node: &str, action: Action) -> Result<(), Error> {
+        if action == Reboot {
+            self.cluster.drop_page_cache(node)?;
+        }
+        Ok(self.cluster.fault(action, node)?)
+    }
+
     /// Restarts every node, each once the last is back. It begins at once, for it takes as long as it takes.
-    fn roll(&self, end_us: Micros) -> Result<Event, Error> {
+    fn roll(&self, start: Action, verb: &str, end_us: Micros) -> Result<Event, Error> {
         self.clock.block_until(SECOND);
         let config = self.cluster.config();
         for replica in 0..config.replicas() {
             for shards in config.shards.chunks(config.shards.len().div_ceil(MAX_BATCHES)) {
                 let nodes: Vec<_> = shards.iter().map(|shard| shard.nodes[replica].id.clone()).collect();
-                self.apply(&nodes, &[Stop, Restart])?;
+                self.apply(&nodes, &[Stop, start])?;
                 self.wait_until_whole(&self.only(shards))?;
             }
         }
@@ -184,12 +205,12 @@ impl FaultRun<'_> {
             )));
         }
         (self.tell)(Progress::Note(format!(
-            "At {:.1} s: every node has been restarted.",
+            "At {:.1} s: every node has been {verb}.",
             f64::from(until_us) / 1e6
         )));
         Ok(Event {
             until_us,
-            ..Event::new("every node restarted in turn".into(), None, SECOND, Criterion::Seamless)
+            ..Event::new(format!("every node {verb} in turn"), None, SECOND, Criterion::Seamless)
         })
     }
 

@@ -6,6 +6,7 @@
 pub(crate) mod faults;
 pub(crate) mod load;
 mod load_history;
+mod load_tokens;
 mod monitor;
 mod peer;
 mod workers;
@@ -19,6 +20,7 @@ use skein_cluster::Target;
 use self::faults::FaultInjector;
 use self::load::{load, mark_archive};
 use self::load_history::load_history;
+use self::load_tokens::load_tokens;
 pub use self::peer::bench_peer;
 pub use self::workers::Team;
 use self::workers::Workers;
@@ -40,6 +42,12 @@ pub fn bench(
 ) -> Result<Option<Report>, Error> {
     plan.validate()?;
     let (cluster, injector) = (target.remote(), injector(target, plan.fault)?);
+    if plan.tokens > cluster.config.keep_tokens {
+        let kept_s = cluster.config.keep_tokens.as_secs_f64();
+        return Err(Error::Plan(format!(
+            "the cluster keeps tokens for {kept_s}s; give no more --tokens than that"
+        )));
+    }
     let map = block_on(async { Ok(cluster.fetch_map().await?) })?;
     let workers = Workers::meet(team, plan, Layout::of(&map))?;
     let (worker, leads) = (workers.worker, workers.leads());
@@ -51,6 +59,9 @@ pub fn bench(
         railway.keys = load_history(&railway, &map, &workers, &shards, tell)?;
     }
     let railway = Arc::new(railway);
+    if !plan.tokens.is_zero() {
+        load_tokens(&railway, &map, &shards, cluster.config.keep_tokens, tell)?;
+    }
     load(&railway, &map, &shards, tell)?;
     workers.finish_loading()?;
     let archive_bytes = if leads { mark_archive(&railway, &map)? } else { 0 };
@@ -72,6 +83,7 @@ pub fn bench(
     observed.events.extend(events.transpose()?.into_iter().flatten());
     observed.setup.riders = railway.rider_count();
     observed.setup.archive_bytes = archive_bytes;
+    observed.setup.tokens_s = plan.tokens.as_secs_f64();
 
     let began = Instant::now();
     let mut findings = audit(&railway, &map, &record, tell)?;

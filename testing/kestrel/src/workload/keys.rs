@@ -86,6 +86,16 @@ impl Keys {
         Name::default().text("history:{").number(train).text("}")
     }
 
+    /// Holds how many tokens have been loaded for the train, and are still kept.
+    pub fn token_count(train: u32) -> Name {
+        Self::past_mark(train).text(":tokens")
+    }
+
+    /// One of those tokens. No booking has it.
+    pub fn past_token(&self, train: u32, id: u64) -> Name {
+        self.ended(self.tagged("", train).text(":p").number(id))
+    }
+
     #[inline]
     fn ended(&self, name: Name) -> Name {
         name.bytes(self.suffix.as_ref())

@@ -40,6 +40,8 @@ pub struct Plan {
     pub archive_reads: u32,
     /// The past bookings to load, unless an earlier run has.
     pub history: Option<History>,
+    /// How long the rate is taken to have gone on already, for the tokens that it would have left.
+    pub tokens: Duration,
     /// What the riders do.
     pub traffic: Traffic,
     /// How they talk to the cluster.
@@ -127,7 +129,7 @@ impl Style {
     }
 }
 
-/// What goes wrong. All but the last three strike the busiest shard.
+/// What goes wrong. All but the last four strike the busiest shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
@@ -145,10 +147,16 @@ pub enum Fault {
     FollowerPause,
     /// A follower is killed, wiped and restarted
     FollowerWipe,
+    /// A follower is killed, and restarted without its page cache and its seal
+    FollowerReboot,
+    /// The same for every replica of the shard at once
+    ShardReboot,
     /// Every replica of the shard is killed, and restarted 30 s later
     ShardDown,
     /// Every node of the cluster is stopped and restarted in turn, as for an upgrade
     RollingRestart,
+    /// The same, and each loses its page cache and its seal
+    RollingReboot,
     /// Every node of the cluster is killed and restarted
     CrashAll,
     /// You inject faults yourself; they are inferred from what the nodes report
@@ -159,10 +167,10 @@ impl Fault {
     /// From its first step to its last.
     pub(crate) fn span(self) -> Micros {
         match self {
-            Self::Pause | Self::Cut | Self::FollowerPause | Self::CrashAll => 5 * SECOND,
-            Self::Stutter | Self::RollingRestart => 10 * SECOND,
+            Self::Pause | Self::Cut | Self::FollowerPause | Self::ShardReboot | Self::CrashAll => 5 * SECOND,
+            Self::Stutter | Self::RollingRestart | Self::RollingReboot => 10 * SECOND,
             Self::ShardDown => 30 * SECOND,
-            Self::Kill | Self::FollowerKill | Self::FollowerWipe | Self::Outside => 0,
+            Self::Kill | Self::FollowerKill | Self::FollowerWipe | Self::FollowerReboot | Self::Outside => 0,
         }
     }
 }
@@ -178,6 +186,7 @@ impl Plan {
             archive_bytes: 0,
             archive_reads: 0,
             history: None,
+            tokens: Duration::ZERO,
             traffic: Traffic::default(),
             style: Style::default(),
             fault: None,

@@ -58,6 +58,9 @@ pub struct Args {
     /// Which shards hold that history between them
     #[arg(long, value_name = "WHICH", value_enum, default_value_t, requires = "history")]
     history_shards: HistoryShards,
+    /// Also load the tokens that the rate would have left in this time, such as 1h. Later runs reuse them while they are kept
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, requires = "history")]
+    tokens: Option<Duration>,
     /// Be worker I (from 0) of N that share the run. Give them all the same options; worker 0 reports
     #[arg(long, value_name = "I/N", requires = "gather")]
     worker: Option<Worker>,
@@ -100,8 +103,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let fault = fault.transpose()?;
     let archive_bytes = args.archive.map_or(0, |size| size.as_u64());
     let history = args.history.map(|size| History { bytes: size.as_u64(), shards: args.history_shards });
-    let plan =
-        Plan { rate, duration, seed, riders, archive_bytes, archive_reads, history, traffic, style, fault };
+    let tokens = args.tokens.unwrap_or_default();
+    let plan = Plan {
+        rate,
+        duration,
+        seed,
+        riders,
+        archive_bytes,
+        archive_reads,
+        history,
+        tokens,
+        traffic,
+        style,
+        fault,
+    };
     let team = args.worker.zip(args.gather).map(|(worker, gather)| Team { worker, gather });
     let target = args.target.find()?;
     match skein_kestrel::bench(&target, &plan, team.as_ref(), &show)? {
