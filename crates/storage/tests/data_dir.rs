@@ -59,7 +59,7 @@ fn a_folder_of_the_first_release_is_closed_to_that_once_it_is_loaded() {
     let identity = folder.path().join("identity");
     let text = |format: u32| format!("format {format}\ncluster c1\nshard 0\nnode s0a\n");
     save_base(&open(folder.path()), 0);
-    assert_eq!(fs::read_to_string(&identity).unwrap(), text(11));
+    assert_eq!(fs::read_to_string(&identity).unwrap(), text(11) + "bound 3\nactive 3\n");
     for (format, node, why) in [(9, "s0a", "format 9"), (12, "s0a", "format 12"), (10, "s0b", "not s0b")] {
         fs::write(&identity, text(format)).unwrap();
         assert!(refusal(folder.path(), "c1", node).contains(why));
@@ -197,7 +197,8 @@ fn each_damaged_copy_is_quarantined_untouched_beside_the_earlier_ones() {
     let (dir, mut damaged) = (open(folder.path()), Vec::new());
     for _ in 0..3 {
         save_base(&dir, 1);
-        // As if the manifest were an old one, which does not list the newest table.
+        // As if the manifest were an old one, which does not list the newest table. With this note, that would pass for a stray.
+        fs::remove_file(folder.path().join("tables.note")).unwrap();
         fs::write(folder.path().join("store/00000099.table"), "rows").unwrap();
         damaged.push(contents(folder.path()));
         assert!(matches!(load(&dir), Err(Error::Corrupt { .. })));
@@ -232,7 +233,9 @@ fn a_swap_that_a_crash_interrupts_anywhere_is_finished() {
             } else {
                 drop(load(&open(other.path())))
             }
-            fs::remove_file(other.path().join("identity")).unwrap();
+            ["identity", "tables.note"]
+                .iter()
+                .for_each(|name| fs::remove_file(other.path().join(name)).unwrap());
             fs::rename(other.path(), path("next")).unwrap();
 
             dir.mark_damaged().unwrap();
