@@ -139,6 +139,9 @@ impl<'r, 'a> Calls<'r, 'a> {
 
     fn dispatch(&mut self, words: Args, out: &mut Writer) -> Result<(), Error> {
         let (command, args) = self.admit(words)?;
+        if self.counts.lacking.is_empty() {
+            self.counts.lacking_at = self.patterns.lacking.is_empty().then(|| self.recorder.steps());
+        }
         match (command.action, command.scope, command.name) {
             (Action::Data(planner), Scope::Anywhere | Scope::InBlock, _) => self.run(planner, args, out)?,
             (Action::Publish(kind), ..) => {

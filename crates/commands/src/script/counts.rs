@@ -29,6 +29,8 @@ pub(super) struct Counts {
     excerpts: Vec<Excerpt>,
     /// The first of the questions whose answers it has [guessed](super::headcounts).
     pub lacking: BTreeSet<(Key, Question)>,
+    /// How many steps came before the first of those. `None` if a guess of a key or a list may have led to it.
+    pub lacking_at: Option<usize>,
     /// The work that may yet be spent on counting.
     pub budget_bytes: isize,
 }
@@ -42,7 +44,12 @@ impl Counts {
     pub fn of(program: &Transaction, budget_bytes: isize) -> Self {
         let sent = program.steps.iter().find(|step| is_script(step)).map(|step| &step.key.name);
         let (known, excerpts) = sent.and_then(|bytes| postcard::from_bytes(bytes).ok()).unwrap_or_default();
-        Self { known, excerpts, lacking: BTreeSet::new(), budget_bytes }
+        Self { known, excerpts, lacking: BTreeSet::new(), lacking_at: None, budget_bytes }
+    }
+
+    /// Whether the run's first guess was a count.
+    pub fn is_first_guess(&self) -> bool {
+        !self.lacking.is_empty() && self.lacking_at.is_some()
     }
 
     /// The reply to a `PUBLISH`.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skein_data::script::{ScriptRun, seen_keys};
+use skein_data::script::ScriptRun;
 use skein_data::{Answer, Key, Output, Question, Step, Transaction};
 
 use super::run::Run;
@@ -73,11 +73,12 @@ impl Execution {
         let Headcounts { answers, was_sent, .. } = &self.read_cache.headcounts;
         let is_for_leader =
             !was_sent && self.may_run_elsewhere(&run) && run.writes() && run.has_one_shard(host.slot_map());
-        let is_unsure = run.first_guess(unknown_keys).is_some() || (used_store && !answers.is_empty());
-        let is_sent = (is_for_leader || is_unsure) && seen_keys(&run.steps).next().is_some();
+        let is_unsure = !run.counts.is_first_guess() || (used_store && !answers.is_empty());
+        // An attempt may fetch only its first stale key. If that were one which is known, no run would get further.
+        run.ask_for(|key| is_for_leader || !self.read_cache.has(key));
+        let is_sent = (is_for_leader || is_unsure) && run.first_guess(unknown_keys).is_some();
         self.read_cache.headcounts.was_sent = is_sent;
         if is_sent {
-            run.ask_for(|_| true);
             let attempt = self.attempt(run, unknown_keys, host);
             return self.commit(attempt, host);
         }

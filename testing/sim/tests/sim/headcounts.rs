@@ -106,6 +106,47 @@ fn every_node_counts_for_all_in_commands_blocks_and_scripts() -> TestResult {
     Ok(())
 }
 
+/// The channel `b`, the counter `c` and the set `a` are on three shards. Each part takes several rounds, or asks for a count.
+#[test]
+fn a_script_may_count_fetch_and_list_in_any_order() -> TestResult {
+    let parts = [
+        "call('PUBLISH', 'b', 'm')",
+        "call('PUBLISH', call('PUBSUB', 'NUMSUB', 'b')[2] == 1 and 'b' or 'a', 'm')",
+        "math.min(call('INCR', 'c'), 1)",
+        "#{call('SPOP', 'a')}",
+        "math.min(call('SORT', 'a', 'STORE', 'sorted'), 1)",
+        "#call('KEYS', '*listed*') / 3",
+    ];
+    let members = String::from_iter((0..1_000).map(|member| format!(" {member}")));
+    for (at, database) in [("s0a", 0), ("s1b", 0), ("s2c", 0), ("s1a", 2)] {
+        let mut stage = Stage::like(settings(3))?;
+        stage.last_reply("s2b", "SUBSCRIBE b")?;
+        let fill =
+            format!("SELECT {database}; MSET {{a}}listed 1 {{b}}listed 1 {{c}}listed 1; SADD a{members}");
+        stage.expect(at, &fill, ":1000")?;
+        for number in 0..parts.len().pow(3) {
+            let calls =
+                [0, 1, 2].map(|place| parts[number / parts.len().pow(place) % parts.len()]).join(", ");
+            let commands =
+                format!("SELECT {database}; EVAL \"local call = redis.call return {{{calls}}}\" 0");
+            stage.expect(at, &commands, "*3 :1 :1 :1")?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_guessed_count_leads_no_script_to_a_silent_shard() -> TestResult {
+    let mut stage = Stage::like(settings(3))?;
+    stage.last_reply("s2b", "SUBSCRIBE c")?;
+    shard_0().for_each(|node| stage.cluster.world.pause(node, 20_000_000));
+    for call in ["'GET', 'b'", "'KEYS', '*'"] {
+        let body = format!("return redis.call('PUBLISH', 'c', 'm') > 0 or redis.call({call})");
+        stage.expect("s2a", &format!("EVAL \"{body}\" 0"), ":1")?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_token_repeats_the_counts_that_it_has_saved() -> TestResult {
     let mut stage = Stage::like(settings(3))?;
