@@ -43,7 +43,7 @@ The flush kept its lock on the whole shard, and still clears the row cache. A fi
 
 ## Smaller choices
 
-- **A token belongs to a database.** Otherwise a block in database 1 would need its token's shard too.
+- **A token belongs to a database.** Otherwise a block in database 1 would need its token's shard too. So its block [cannot select another](bugs/token-in-a-block-that-selects.md).
 - **A block's `SELECT` lasts only if the block commits,** since a failed block has no effects in Skein. So the commands behind it wait for its answer.
 - **`ASYNC id DB n`** lets clients of several databases share a connection.
 - **There is no `SWAPDB`.** It would move all data between two shards in one step.

@@ -110,6 +110,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A write ran twice, out of order or without its guard
 
+- [A block with a token and a `SELECT` ran twice](token-in-a-block-that-selects.md)
 - [A pipelined write got `REFUSED`, and was applied](refused-pipelined-write-is-applied.md)
 - [A script that raised an error committed after two reroutings](failed-script-commits-after-rerouting.md)
 - [A library ran a pipeline four times because one of its commands was refused](refused-pipeline-runs-four-times.md)

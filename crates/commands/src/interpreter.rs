@@ -369,6 +369,16 @@ impl Interpreter {
         {
             return Err(Error::Subscribed(command.name));
         }
+        // A token belongs to a database. On a connection that has left that, a resend would run again.
+        if matches!(command.action, Action::Control(Control::Select))
+            && self.block.as_ref().is_some_and(Block::has_token)
+            && selection::parse(args[0], Level::NEWEST).is_ok_and(|it| it != self.unit_database())
+        {
+            return Err(Error::Misplaced(
+                "SELECT of another database".into(),
+                "under ONCE; send it before MULTI",
+            ));
+        }
         let place = match (command.scope, self.block.is_some()) {
             (Scope::NotAsync | Scope::TopLevel, _) if self.tag.is_some() => "with ASYNC",
             (Scope::InBlock, false) => "outside MULTI",

@@ -74,6 +74,11 @@ fn a_lag_leaves_out_trimmed_entries() {
     }
 }
 
+/// `ONCE`, or another command that answers `OK` if no block with a token may have `command`.
+fn once_for(command: &str) -> &'static str {
+    if command == "SELECT 1" { "SELECT 0" } else { "ONCE t SENT 0" }
+}
+
 const USES_OF_DATABASES: [&str; 4] =
     ["SELECT 1", "MOVE owner 1", "COPY owner owner DB 1", "EVAL return(redis.call(ARGV[1],1)) 0 SELECT"];
 
@@ -90,7 +95,7 @@ fn databases_wait_for_their_level() {
 #[test]
 fn a_node_that_may_have_missed_their_level_refuses_what_concerns_databases() {
     let alone = USES_OF_DATABASES.into_iter().chain(["FLUSHDB", "FLUSHALL"]);
-    let in_blocks = alone.clone().map(|command| format!("MULTI; ONCE t SENT 0; {command}; EXEC"));
+    let in_blocks = alone.clone().map(|command| format!("MULTI; {}; {command}; EXEC", once_for(command)));
     for commands in alone.chain(["ASYNC 1 DB 1; GET owner"]).map(String::from).chain(in_blocks) {
         let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
         ask(memory, session, Level(3), KEYS);

@@ -3,7 +3,7 @@
 use skein_commands::Session;
 use skein_data::Level;
 
-use super::ask;
+use super::{ask, once_for};
 use crate::memory::Memory;
 
 #[test]
@@ -21,7 +21,7 @@ fn a_node_that_doubts_its_level_refuses_only_what_depends_on_that() {
     for command in commands {
         let memory = &mut Memory { doubts_level: true, ..Memory::default() };
         let mut ask = |level, commands: &str| ask(memory, &mut Session::new(1), level, commands);
-        let block = format!("MULTI; ONCE t SENT 0; INCR n; {command}; EXEC");
+        let block = format!("MULTI; {}; INCR n; {command}; EXEC", once_for(command));
         // The last is one pipeline, whose commands could share a transaction.
         for unit in [command, &block, &format!("ASYNC 1; {block}"), &format!("GET n\r\n{command}")] {
             let reply = ask(Level::OLDEST, unit);
