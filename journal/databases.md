@@ -17,7 +17,7 @@ Any string of up to 4 KiB is a legal key of database 0, and may lie in an old fo
 | **A field beside the name** | It touches every place that took a name for a key. |
 
 I took the field. A key already had a space, such as data or tokens, written as one byte from 0 to 6. That byte is now `8 × database + space`, so database 0 has the same bytes as before, and an old
-program rejects the others. Where a format has a name without a space, the database takes the top four bits of a number that never used them. The feed's edits get a `select`, as in Redis's append-only file.
+program rejects the others. Where a format has a name without a space, the database takes the top four bits of a number that never used them. The feed's edits get a `select`, as in Redis's append-only file, in a form that [old readers reject](bugs/old-reader-mixes-the-databases.md).
 
 Names are never changed, so replies, errors, patterns and scripts needed no work. A command cannot forget the database, because the plan makes its keys. And `shard_of` no longer accepts a key's name, so the compiler
 listed the places that routed by one.

@@ -85,5 +85,6 @@ fn what_names_a_key_without_its_space_keeps_its_database() {
         key: "k".into(),
         op: skein_data::EditOp::Delete,
     }));
-    assert_kept(change, b"\x06select\x01\x013");
+    // Release 0.3.0 knows the operations 0 to 3, and must fail here, or it would take the edits for those of database 0.
+    assert_kept(change, b"\0\0\x013\x04\0\0\x01k\x02");
 }

@@ -1,12 +1,13 @@
-//! How a list of edits is encoded. As in Redis's append-only file, it begins in database 0, and a `SELECT` precedes each change of database.
+//! How a list of edits is encoded. As in Redis's append-only file, it begins in database 0, and a **select** precedes each change of database.
+//!
+//! A select is written as an [`EditOp::Flush`] with the database's number for a key, where a real flush has none. Release 0.3.0 cannot decode
+//! that operation, so its readers stop there. They would pass over a command, and take the edits behind it for those of database 0.
 
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serializer, de};
 
 use super::{Edit, EditOp};
-use crate::{Blob, Database, parse_integer};
-
-const SELECT: &str = "select";
+use crate::{Database, parse_integer};
 
 pub(super) fn serialize<S: Serializer>(edits: &[Edit], serializer: S) -> Result<S::Ok, S::Error> {
     let selects = |&(at, edit): &(usize, &Edit)| {
@@ -16,13 +17,12 @@ pub(super) fn serialize<S: Serializer>(edits: &[Edit], serializer: S) -> Result<
         serializer.serialize_seq(Some(edits.len() + edits.iter().enumerate().filter(selects).count()))?;
     for entry @ (_, edit) in edits.iter().enumerate() {
         if selects(&entry) {
-            let op = EditOp::command(SELECT, [edit.database.to_string().into()]);
             list.serialize_element(&Edit {
                 member: 0,
                 position: 0,
                 database: edit.database,
-                key: Blob::default(),
-                op,
+                key: edit.database.to_string().into(),
+                op: EditOp::Flush,
             })?;
         }
         list.serialize_element(edit)?;
@@ -33,13 +33,13 @@ pub(super) fn serialize<S: Serializer>(edits: &[Edit], serializer: S) -> Result<
 pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Edit>, D::Error> {
     let (mut edits, mut selected, mut is_valid) =
         (Vec::<Edit>::deserialize(deserializer)?, Database::ZERO, true);
-    edits.retain_mut(|edit| match &edit.op {
-        EditOp::Command { name, args } if **name == *SELECT.as_bytes() => {
-            let database = args.first().and_then(|number| Database::new(parse_integer(number)?));
+    edits.retain_mut(|edit| match (edit.op == EditOp::Flush).then(|| parse_integer(&edit.key)).flatten() {
+        Some(number) => {
+            let database = Database::new(number);
             (selected, is_valid) = (database.unwrap_or_default(), is_valid && database.is_some());
             false
         }
-        _ => {
+        None => {
             edit.database = selected;
             true
         }
