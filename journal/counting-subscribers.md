@@ -25,7 +25,7 @@ A count must not make anybody wait for a silent node. It must cost a cluster wit
   the node keeps nothing for any one replica, and a loss, a reordering and a restart of either side are one case.
 - **The leader writes the count into the step** before its scheduler sees the request. The log then has it, so no replay, successor or token needs to know that counts exist. `PUBSUB` is a step of the same kind.
 - **Counting has a budget.** A request gets 16 KiB of work on arrival, and is then set aside. Patterns are tried in order, and all that share a beginning which the channel lacks are skipped at once.
-- **A script that uses a count guesses 0, and cannot commit that run.** If the channel's leader can run the script, it does, at no extra round. Otherwise the node fetches the counts by a read.
+- **A script that uses a count guesses 0, and cannot commit that run.** If the channel's leader can run the script, it does, at no extra round. Otherwise the node fetches the counts by a read, [before the keys that the guess has led to](bugs/script-with-a-count-is-refused.md).
 
 ## What the first design got wrong
 

@@ -481,6 +481,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A script can get a permanent error for a lifetime that it has replaced](replaced-lifetime-is-blamed.md)
 - [A script got the error of a `KEYS` call that it never makes](script-fails-for-a-search-that-it-never-makes.md)
 - [A script's `KEYS` failed if the matching keys had large values](scripts-keys-fails-for-large-values.md)
+- [A script that used a count of subscribers was refused every time](script-with-a-count-is-refused.md)
 - [A part whose keys are slow to read passes for lost](slow-prefetch-passes-for-a-lost-part.md)
 - [A leader that handed over did not tell all the nodes that waited for it](handover-overlooks-held-work.md)
 - [A pipelined blocking command is refused before its timeout](withdrawn-pop-is-refused-early.md)
