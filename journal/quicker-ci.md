@@ -1,0 +1,65 @@
+# CI in under twenty minutes, and quicker builds
+
+Status: current.
+
+`.ci/run` took 47 to 49 minutes on 32 cores. It ran its steps one after another, and stopped at the first failure. So a day's work got one or two full runs, each of which showed one fault.
+
+## Where the time goes
+
+These are from one run of d564dba0, with dependencies already built, on a machine that other builds kept at a load of 150 to 220. It took 17.7 minutes.
+
+| Steps | Seconds | CPU seconds |
+| --- | --- | --- |
+| Building the tests; the mutants' copy; clippy | 145; 151; 82 | 2,090; 820; 230 |
+| `cargo test`, of which the cluster tests took 335 s | 678 | 5,310 |
+| Hunting 742 mutants, with 9 survivors | 829 | 2,650 |
+| Six searches with a stall | 868 | 1,130 |
+| The load seeds; the storage seeds; 16 other sweeps | 453; 175; about 600 | 1,650; 960; 1,430 |
+| Stock clients | 480 | 410 |
+| Thirteen other steps on real processes | 17 to 117 each | 1,400 |
+| The three steps that need a quiet machine | 52 | 60 |
+
+That is about 18,000 CPU seconds, so no schedule can go below ten minutes on 32 cores. The old script used a fifth of the machine. The CPU of detached nodes is not counted.
+
+## The design
+
+A step has a lane and the steps that it needs, and a runner of 130 lines starts whatever may start.
+
+- **Builds run together.** Clippy and the mutants have target folders of their own, because Cargo locks a folder while it builds.
+- **Real processes share four places on 32 cores,** and `cargo test` takes three of them. More nodes at once [stall the disk](stricter-checks.md#a-stall-of-the-machines-disk). Their data stays on that disk, since in memory they would meet no real syncs.
+- **Simulations run at idle priority,** so they fill the gaps, and yield at once to a node that wakes.
+- **Tests that need a quiet machine come last.** The race that excuses refusals on a busy machine now runs there a second time, or the idle work would always have excused it.
+- **Below eight cores, one step runs at a time,** as before. That was not run on such a machine.
+
+No check was dropped or loosened, and nothing is retried.
+
+## What I tried or weighed
+
+- **Building the mutants' copy at idle priority.** After ten minutes it was still compiling dependencies, behind the cluster tests. It now builds with the others.
+- **A test runner that schedules single tests** would overlap the cluster tests with the simulator's. But CI would no longer run the README's own command, and the time is met without it. It is the next step if the tests grow.
+- **I expected the cluster tests to fail beside other work.** In three runs at loads of 150 to 350, none failed for that reason.
+
+## The executor, compiled once
+
+It was generic over its view, and now takes a `&dyn View`. A release build of `skein` fell from 128 s to 86 s on 32 quiet cores, in one pair of builds.
+
+| 8 × 3 at 100,000 a second for 15 s, alternately | CPU for a booking, µs | Median, ms |
+| --- | --- | --- |
+| Generic | 191, 184, 184, 178 | 19.2, 17.4, 17.2, 18.6 |
+| Once | 186, 190, 164, 186 | 16.6, 15.8, 23.1, 16.4 |
+
+A booking pays nothing that these runs resolve, so it stays. All audits were clean. The host withheld 40 s of CPU from the run of 164 µs.
+
+## Mutants that follow moved code
+
+An anchor is now looked for in every crate, and its file only chooses among several matches. So [the scheduler's split](splitting-the-scheduler.md) moved most of its mutants without an edit.
+
+That has one trap. If a rule is rewritten and its old text also occurs in exactly one other file, the anchor moves there silently. It happened once. The mutant then survives, so the hunt shows it, but `--check` does not.
+
+Nine more mutants survived the first full hunt. Four were new, and had never been run because the machine was short of cores. The others' tests had stopped meeting their bugs. So checking that a mutant applies says little: hunt it before it lands.
+
+## Still to do
+
+- The client's tests against fake clusters still race a real clock.
+- Three mutants need 6,700 to 9,100 seeds, on one thread each. They should get directed tests.
+- A new version number renames every crate's artifacts, so it rebuilds everything from nothing. Change it when nobody else is building.
