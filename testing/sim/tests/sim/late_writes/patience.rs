@@ -21,6 +21,12 @@ fn slot() -> u16 {
     Database::new(1).and_then(Database::slot).expect("it has one")
 }
 
+/// A channel of the third shard.
+fn channel() -> String {
+    let slots = settings(3).slots;
+    (0..).map(|n| format!("c{n}")).find(|name| slots.shard_of(name.as_bytes()) == 2).expect("it has slots")
+}
+
 impl Stage {
     fn new() -> TestResult<Self> {
         Self::with_shards(3)
@@ -63,6 +69,16 @@ impl Stage {
     fn fail(&mut self, shard: u16, for_us: u64) {
         let majority = self.cluster.world.nodes().filter(|node| node.shard == shard).take(2);
         Vec::from_iter(majority).into_iter().for_each(|node| self.cluster.world.pause(node, for_us));
+    }
+
+    /// A block with a new token, which increments `a`.
+    fn once(&self, token: usize) -> String {
+        let sent_ms = self.cluster.world.now_us() / 1_000;
+        format!("MULTI\r\nONCE {token} SENT {sent_ms}\r\nINCR a\r\nEXEC\r\n")
+    }
+
+    fn refusals(&self, client: Connection) -> usize {
+        self.replies(client).iter().filter(|text| text.starts_with("-REFUSED")).count()
     }
 
     /// The database's shard has been down for so long that nothing more is sent to it. It is back 8 s later.
@@ -188,16 +204,51 @@ fn a_write_waits_behind_a_blocked_command() -> TestResult {
 fn a_token_is_refused_and_the_write_behind_it_waits() -> TestResult {
     for to in ["s0b", "s1c"] {
         let mut stage = Stage::new()?;
-        let (client, sent_ms) = (stage.connect(to)?, stage.cluster.world.now_us() / 1_000);
-        let once = |token| format!("MULTI\r\nONCE {token} SENT {sent_ms}\r\nINCR a\r\nEXEC\r\n");
+        let client = stage.connect(to)?;
+        let blocks = String::from_iter((0..12).map(|token| stage.once(token)));
         stage.fail_database()?;
-        stage.sessions.send(client, &(String::from_iter((0..12).map(once)) + "INCR b\r\n"));
+        stage.sessions.send(client, &(blocks + "INCR b\r\n"));
         stage.run(OUTAGE_US)?;
         let replies = stage.replies(client);
-        let refused = replies.iter().filter(|text| text.starts_with("-REFUSED")).count();
-        ensure(refused == 12 && replies.last() == Some(&":1"), (to, replies))?;
+        ensure(stage.refusals(client) == 12 && replies.last() == Some(&":1"), (to, replies))?;
     }
     Ok(())
+}
+
+/// Their key is locked by a block that is in doubt, so each refusal takes a while.
+#[test]
+fn a_write_does_not_share_the_slow_refusals_of_the_tokens_before_it() -> TestResult {
+    let mut was_locked = false;
+    for after_ms in (0..20).step_by(2) {
+        let mut stage = Stage::new()?;
+        let (holder, client) = (stage.connect("s0b")?, stage.connect("s0b")?);
+        stage.sessions.send(holder, &format!("MULTI\r\nINCR a\r\nPUBLISH {} x\r\nEXEC\r\n", channel()));
+        stage.run(after_ms * 1_000)?;
+        stage.fail(2, OUTAGE_US);
+        stage.run(SECOND_US / 20)?;
+        let blocks = String::from_iter((0..12).map(|token| stage.once(token)));
+        stage.sessions.send(client, &(blocks + "INCR b\r\n"));
+        stage.run(3 * SECOND_US)?;
+        ensure(stage.replies(client).last() == Some(&":1"), (after_ms, stage.replies(client)))?;
+        was_locked |= stage.refusals(client) == 12;
+    }
+    ensure(was_locked, "the key was never locked")
+}
+
+/// The refusals go on for longer than such a node gives a connection to become idle.
+#[test]
+fn a_write_waits_while_a_node_without_a_leader_refuses_the_tokens_beside_it() -> TestResult {
+    let mut stage = Stage::new()?;
+    let client = stage.connect("s1c")?;
+    stage.fail_database()?;
+    stage.sessions.send(client, "ASYNC 7\r\nINCR b\r\n");
+    for token in 0..10 {
+        stage.run(SECOND_US / 5)?;
+        stage.sessions.send(client, &stage.once(token));
+    }
+    stage.run(OUTAGE_US)?;
+    let replies = stage.replies(client);
+    ensure(stage.refusals(client) == 10 && replies.last() == Some(&"*2 :7 :1"), replies)
 }
 
 #[test]
@@ -225,9 +276,7 @@ fn a_subscription_waits_for_its_channels_shard() -> TestResult {
 fn a_write_is_not_refused_for_the_channel_of_its_neighbour() -> TestResult {
     for after_ms in (0..40).step_by(4) {
         let mut stage = Stage::new()?;
-        let (client, slots) = (stage.connect("s0b")?, settings(3).slots);
-        let channel =
-            (0..).map(|n| format!("c{n}")).find(|name| slots.shard_of(name.as_bytes()) == 2).unwrap();
+        let (client, channel) = (stage.connect("s0b")?, channel());
         stage.sessions.send(client, &format!("INCR a\r\nPUBLISH {channel} x\r\n"));
         stage.run(after_ms * 1_000)?;
         stage.fail(2, 3 * SECOND_US);
@@ -235,6 +284,30 @@ fn a_write_is_not_refused_for_the_channel_of_its_neighbour() -> TestResult {
         ensure(stage.replies(client) == [":1", ":0"], (after_ms, stage.replies(client)))?;
     }
     Ok(())
+}
+
+/// Through the leader of the channel's shard, the database's shard is the first that could vote, and then withdraw.
+#[test]
+fn a_write_is_not_withdrawn_when_the_channel_of_its_neighbour_is_in_doubt() -> TestResult {
+    let mut was_in_doubt = false;
+    for after_ms in (0..30).step_by(2) {
+        let mut stage = Stage::new()?;
+        let client = stage.connect("s2a")?;
+        stage.sessions.send(client, &format!("INCR a\r\nPUBLISH {} x\r\n", channel()));
+        stage.run(after_ms * 1_000)?;
+        let is_open = stage.replies(client).is_empty();
+        for name in ["s2a", "s2b", "s2c"] {
+            stage.cluster.world.pause(node(name)?, 3 * SECOND_US);
+        }
+        stage.run(8 * SECOND_US)?;
+        // The pause of the client's own node is a gap in the contact, after which no write may start.
+        let replies = stage.replies(client);
+        let is_late = |reply: &&str| reply.starts_with("-REFUSED a write without a token");
+        let is_served = replies == [":1", ":0"];
+        ensure(is_served || (replies.len() == 2 && replies.iter().all(is_late)), (after_ms, replies))?;
+        was_in_doubt |= is_open && is_served;
+    }
+    ensure(was_in_doubt, "no write has outlasted the pause")
 }
 
 #[test]
