@@ -79,17 +79,25 @@ fn a_walk_asks_each_shard_once_however_many_ranges_it_has() -> TestResult {
 
 #[test]
 fn a_walk_misses_no_key_of_a_range_that_leaves_while_it_is_read_ahead() -> TestResult {
-    let mut cluster = fragmented()?;
-    cluster.world.delay_walks(300 * DELAY_US);
-    let ticket = cluster.walk("s1b", Walk::all(Some(1_000)))?;
-    cluster.run(10 * DELAY_US)?;
-    cluster.world.delay_walks(0);
-    // Its delegate's repeated requests would overtake the slow one.
-    cluster.world.pause(node("s1b")?, 290 * DELAY_US);
-    order(&mut cluster, (3 * PIECE_SLOTS, 4 * PIECE_SLOTS - 1), 2)?;
-    cluster.wait_for(ticket)?;
-    let names = cluster.names(ticket);
-    ensure(names == Some(keys().into_iter().map(|key| key.name).collect()), names)
+    // The walk asks shard 2 before it gets to the range, and shard 2's leg replaces the stale one. It does not ask shard 3.
+    for target in [2, 3] {
+        // A repeated request would overtake the slow one.
+        let mut settings = settings(target + 1);
+        (settings.timing.retry_us, settings.timing.refuse_us) = (500 * DELAY_US, 7_000 * DELAY_US);
+        let mut cluster = cluster(settings, false)?;
+        cluster.world.delay_walks(300 * DELAY_US);
+        let ticket = cluster.walk("s1b", Walk::all(Some(1_000)))?;
+        cluster.run(10 * DELAY_US)?;
+        cluster.world.delay_walks(0);
+        order(&mut cluster, (3 * PIECE_SLOTS, 4 * PIECE_SLOTS - 1), target)?;
+        cluster.run(280 * DELAY_US)?;
+        ensure(!cluster.world.has_stored(node("s0a")?, &keys()[3]), "the key at the source")?;
+        ensure(cluster.world.reply(ticket).is_none(), "an early reply")?;
+        cluster.wait_for(ticket)?;
+        let names = cluster.names(ticket);
+        ensure(names == Some(keys().into_iter().map(|key| key.name).collect()), (target, names))?;
+    }
+    Ok(())
 }
 
 #[test]
