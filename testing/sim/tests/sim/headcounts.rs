@@ -262,6 +262,24 @@ fn a_move_waits_until_its_target_has_the_counts_but_not_for_a_silent_node() -> T
 fn a_replica_that_leads_just_after_its_restart_has_the_counts() -> TestResult {
     let mut stage = Stage::like(settings(3))?;
     stage.subscribe("s2b", &beside_b(2_000))?;
+    restart_and_lead(stage)
+}
+
+/// A leader tells of its new ballot only the nodes whose polls it holds.
+#[test]
+fn a_restarted_replica_gets_the_counts_of_a_node_whose_poll_is_on_its_way() -> TestResult {
+    let mut stage = Stage::like(settings(3))?;
+    stage.subscribe("s2b", &beside_b(2_000))?;
+    // This restart makes the leader drop the poll, and the next one arrives late.
+    stage.cluster.world.hold(node("s2b")?, node("s0a")?, 80_000);
+    stage.cluster.world.crash(node("s0c")?, 0);
+    stage.cluster.world.start(node("s0c")?);
+    stage.run(40_000)?;
+    restart_and_lead(stage)
+}
+
+/// Restarts `s0b` and soon makes it the leader. It must count the subscriber on `s2b`.
+fn restart_and_lead(mut stage: Stage) -> TestResult {
     stage.cluster.world.crash(node("s0b")?, 0);
     stage.cluster.world.start(node("s0b")?);
     stage.run(150_000)?;
