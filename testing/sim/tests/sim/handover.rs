@@ -210,9 +210,32 @@ fn promote_an_empty_learner_in_an_unsafe_recovery(level: Level) -> TestResult {
 
     shard.0.world.start_learner(c);
     shard.run(100)?;
+    let origin = shard.0.world.status(SPARE).map(|learner| learner.origin);
+    ensure(origin == Some(None), ("the learner's origin", origin))?;
     shard.0.world.promote_learner(c, [0, 0]);
     shard.run(3_000)?;
     shard.connect(&["abc"])?;
     shard.run(8_000)?;
     ensure(shard.is_recovering("s0b")?, "a recovery without the write")
+}
+
+/// An operator takes `a` and `b` for lost, but they serve on. The learner must join them, and not the history that never began.
+#[test]
+fn a_learner_replaces_a_replica_whose_unsafe_recovery_never_ended() -> TestResult {
+    let (mut shard, c) = (Shard::new(3)?, node("s0c")?);
+    shard.write("s0a")?;
+    shard.connect(&["ab", "c"])?;
+    shard.restart("s0c", false)?;
+    shard.run(100)?;
+    shard.0.world.unsafe_recover(0, [0, 1].into_iter().collect());
+    shard.run(100)?;
+
+    shard.0.world.start_learner(c);
+    shard.run(100)?;
+    shard.0.world.promote_learner(c, [0, 0]);
+    shard.run(3_000)?;
+    shard.connect(&["abc"])?;
+    shard.run(8_000)?;
+    ensure(!shard.is_recovering("s0c")?, shard.status("s0c")?.waiting)?;
+    shard.read_the_write("s0c")
 }

@@ -3,7 +3,7 @@
 //! A request reads `TIME` and the `PTTL` of a seat, which is true when it takes effect. Their sum must be the seat's deadline.
 
 use skein_data::{Key, Output, Step, Token, TokenUse};
-use skein_protocol::{NodeId, Ticket};
+use skein_protocol::{NodeId, Settings, Ticket};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::dating::slow;
@@ -61,12 +61,16 @@ const FAULTS: [fn(&mut TestCluster, u16); 4] = [
     |cluster, _| cluster.world.pause(NodeId { shard: 2, replica: 1 }, STALL_US),
 ];
 
-/// Sends a request behind a block that locks `order0`, and stalls a shard or the request's node at each step.
 fn stall_at_each_step(steps: &str, source: &str, key: &str, has_token: bool) -> TestResult {
+    stall_under(&settings(3), steps, source, key, has_token)
+}
+
+/// Sends a request behind a block that locks `order0`, and stalls a shard or the request's node at each step.
+fn stall_under(settings: &Settings, steps: &str, source: &str, key: &str, has_token: bool) -> TestResult {
     let mut late_commits = 0;
     for (fault, shard) in (0..FAULTS.len()).flat_map(|fault| [(fault, 0), (fault, 1)]) {
         for half_delays in 0..14 {
-            let mut cluster = TestCluster::new(settings(3))?;
+            let mut cluster = TestCluster::new(settings.clone())?;
             let set = cluster
                 .ask("s2b", "set seat0 a for 90000, set seat1 a for 90000, set open0 a, pexpiretime seat0")?;
             cluster.run(20 * DELAY_US)?;
@@ -116,7 +120,12 @@ fn a_script_that_reads_the_time_only_when_a_leader_runs_it_does_not_either() -> 
     // A run after the stall would need other shards, so the earlier one stands.
     let is_late = "redis.call('PEXPIRETIME', (KEYS[1]:gsub('open', 'seat'))) - now < 88500";
     let roams = format!("if {is_late} then for i = 1, 8 do redis.call('GET', 'far' .. i) end end {ORDER}");
-    stall_at_each_step("pttl seat0", &source.replace(ORDER, &roams), "open0", true)
+    let source = source.replace(ORDER, &roams);
+    stall_at_each_step("pttl seat0", &source, "open0", true)?;
+    // A deadline grows with distance. This one outlasts the stall, so only the limit on `TIME` can stop the earlier run.
+    let mut patient = settings(3);
+    patient.timing.refuse_us = STALL_US + SECOND_US;
+    stall_under(&patient, "pttl seat0", &source, "open0", true)
 }
 
 #[test]

@@ -347,6 +347,10 @@ fn five_replicas_take_turns_until_one_can_lead_across_broken_links() -> TestResu
         ("dh.s.", "ce ec", 1_357),
         ("..shh", "ab ba", 2_459),
         ("hs...", "de", 2_049),
+        ("..sss", "ac", 1_673),
+        ("..hds", "ac ca", 1_891),
+        (".shs.", "ab", 1_979),
+        (".h.ss", "ba", 1_177),
     ] {
         for level in [Level::OLDEST, Level::NEWEST] {
             let commits = commits_across_broken_links(replicas, cuts, save_ms, level)?;
