@@ -111,6 +111,7 @@ def simulations() -> list[Step]:
         sweeps[f"databases-{mode}"] = f"--databases --{mode} --seeds 0..{seeds}"
 
     exhaustive = f"{TEST} --quiet --test exhaustive --"
+    # With a stall, the searches of dates and of offers outgrow 24 GB. Their names keep them out.
     names = f"{exhaustive} --list no_course | sed -n 's/: test$//p'"
     return [
         Step("searches", SEARCH, f"{names} | STALLS=1 xargs -n 1 -P {SEARCH.width} {exhaustive} --exact", ("build",)),
