@@ -316,7 +316,12 @@ fn five_replicas_serve_with_a_hung_disk_a_slow_one_and_a_broken_link() {
 }
 
 /// Each replica is sound (`.`), slow, hung or dead, and each pair of letters is a link that is cut one way.
-fn commits_across_broken_links(replicas: &str, cuts: &str, save_ms: u64, level: Level) -> TestResult<u64> {
+fn settle_across_broken_links(
+    replicas: &str,
+    cuts: &str,
+    save_ms: u64,
+    level: Level,
+) -> TestResult<TestCluster> {
     let mut cluster = TestCluster::new(Settings { replicas: 5, level, ..settings(1) })?;
     for (node, state) in cluster.world.nodes().zip(replicas.chars()) {
         match state {
@@ -330,6 +335,11 @@ fn commits_across_broken_links(replicas: &str, cuts: &str, save_ms: u64, level: 
         cluster.world.cut(node(&format!("s0{from}"))?, node(&format!("s0{to}"))?, FOR_EVER_US);
     }
     cluster.run(40 * SECOND_US)?;
+    Ok(cluster)
+}
+
+fn commits_across_broken_links(replicas: &str, cuts: &str, save_ms: u64, level: Level) -> TestResult<u64> {
+    let mut cluster = settle_across_broken_links(replicas, cuts, save_ms, level)?;
     let leader = cluster.world.leader(0).ok_or(format!("{replicas} has no leader"))?;
     let commits = commits_in_a_minute(&mut cluster, &format!("{leader:?}"), "set x0 a")?;
     cluster.world.check_history()?;
@@ -356,6 +366,27 @@ fn five_replicas_take_turns_until_one_can_lead_across_broken_links() -> TestResu
             let commits = commits_across_broken_links(replicas, cuts, save_ms, level)?;
             ensure(commits >= 7, (replicas, level, commits))?;
         }
+    }
+    Ok(())
+}
+
+/// Every majority needs a slow disk, so no election can find a better leader.
+#[test]
+fn five_replicas_stop_electing_once_nobody_has_done_better() -> TestResult {
+    let highest_ballot = |cluster: &TestCluster| {
+        cluster.world.nodes().filter_map(|node| cluster.world.status(node)).map(|it| it.ballot).max()
+    };
+    for (replicas, cuts, save_ms) in
+        [("..sss", "ac", 1_673), ("..hds", "ac ca", 1_891), (".shs.", "ab", 1_979)]
+    {
+        let mut cluster = settle_across_broken_links(replicas, cuts, save_ms, Level::NEWEST)?;
+        // Each turn takes several slow saves.
+        cluster.run(60 * SECOND_US)?;
+        let before = highest_ballot(&cluster);
+        cluster.run(180 * SECOND_US)?;
+        let after = highest_ballot(&cluster);
+        ensure(after == before, (replicas, before, after))?;
+        ensure(cluster.world.leader(0).is_some(), (replicas, "no leader"))?;
     }
     Ok(())
 }
