@@ -123,12 +123,15 @@ def simulations() -> list[Step]:
 def quiet_tests() -> list[Step]:
     """These forbid any refusal, and beside hundreds of other nodes a request can miss its deadline."""
     alone = f"{TEST} --test cluster -- --test-threads 1"
-    # It excuses refusals on a busy machine.
-    race = "contention::scripts_that_race_for_a_stock_on_two_shards_sell_exactly_that"
+    # These excuse refusals on a busy machine, so they run a second time here.
+    excusing = {"race": "race_for_a_stock_on_two", "upgrade": "under_contending_clients", "restart": "for_two_commands_at_once"}
     return [
         Step("alone", QUIET, f"sync; {alone} --ignored", ("sync",)),
         Step("alone-previous", QUIET, with_previous(f"{alone} --ignored rolling::"), ("sync", "build-previous")),
-        Step("calm-race", QUIET, f"{alone} --list {race} | grep ': test$'; {alone} {race}", ("sync",)),
+        *(
+            Step(f"calm-{name}", QUIET, f"{alone} --list {tests} | grep ': test$'; {alone} {tests}", ("sync",))
+            for name, tests in excusing.items()
+        ),
     ]
 
 

@@ -28,7 +28,7 @@ A step has a lane and the steps that it needs, and a runner of 130 lines starts 
 - **Builds run together.** Clippy and the mutants have target folders of their own, because Cargo locks a folder while it builds.
 - **Real processes share four places on 32 cores,** and `cargo test` takes three of them. More nodes at once [stall the disk](stricter-checks.md#a-stall-of-the-machines-disk). Their data stays on that disk, since in memory they would meet no real syncs.
 - **Simulations run at idle priority,** so they fill the gaps, and yield at once to a node that wakes.
-- **Tests that need a quiet machine come last.** The race that excuses refusals on a busy machine now runs there a second time, or the idle work would always have excused it.
+- **Tests that need a quiet machine come last.** Four tests that excuse refusals on a busy machine run there a second time, or the other steps might always excuse them.
 - **Below eight cores, one step runs at a time,** as before. That was not run on such a machine.
 
 No check was dropped or loosened, and nothing is retried.

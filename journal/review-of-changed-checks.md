@@ -76,3 +76,38 @@ The session checks the level once, before it sends a request, but the delegate g
 The guard for overdue writes looked at a part only as it arrived. A leader can then run its script again and find other keys, and that script could still be overtaken. I did not stage it. It now has a fix, and a test in the simulator.
 
 I found nothing in the cure for the order of `KEYS` in the feed, and did not try that on real processes.
+
+## A second review
+
+Another model, which had written none of it, reviewed the changes from 31954838 to 91d066f5, and 1f89304a. It only read, and ran nothing.
+No test or mutant was deleted. One line of saved answers was, together with the feature that it covered.
+
+| Change | Verdict |
+| --- | --- |
+| The saved answer of `SELECT 1` under a token | Rightly gone. That block is now an error, and no release saved it. A transcript checks the error and the resend |
+| Two tests of a node that doubts its level | The same assertions. Only `SELECT 1` lost its token, and the other commands keep theirs |
+| The bytes of a database's mark | As strict: new bytes, and the same round trip |
+| Two tests of the frontend | Their stand-in sends one more message, as a replica does. No assertion changed, and a hang now fails |
+| Three tests of a node's folder | As strict. One still compares the whole identity file. Two remove the note of tables, which their folders never had. `foreign.rs` covers folders with it |
+| A walk over a range that leaves | The same assertion, with two more checks and a second target. Longer timers replace the pause of its delegate, so that pause is no longer staged here |
+| Four mutants that name new tests | Their edits are the same, and their old tests remain |
+| `EmptyLearnerJoinsAnUnsafeRecovery` | Its description is milder, but its edit is the same, and two tests must now catch it |
+| Tests of contention, `TIME`, slow disks and the benchmark | They only gained cases |
+
+**CI** has every step of 0.3.0, with the same seeds, durations and options. A step that fails or cannot start fails the run. Two load seeds are no longer allowed to fail, and none was added.
+The searches that get no stall got none in 0.3.0 either.
+
+One thing may be looser in effect. Three rolling tests under contending load excuse most refusals once a sync has taken 20 ms. They now share the disk with other steps, and unlike the race for a stock they get no second, quiet run.
+They have since been given one. I did not measure how often they are excused. They always audit their histories, and the two rolling tests that forbid any refusal still run alone.
+
+I found no way in which the four late fixes lose data or give a wrong answer.
+
+| Fix | Why it holds |
+| --- | --- |
+| A token's block cannot select another database | The check comes as the command arrives, also behind a deferred one. `ONCE` must be first, and a failed `SELECT` stops what follows |
+| The mark of a database | A real flush always has an empty key, so it never passes for a mark. 0.3.0 lacks that operation |
+| A script's guessed counts | Such a run is sent only with an expectation that cannot hold. Validation goes on past failures, and staleness outranks them, so a guess neither commits nor gives an error |
+| The place of a script's reply | It stays on a shard that takes part anyway. A decider whose new run changes another shard's part still discards that run |
+
+Two limits remain. No test in CI runs a reader of 0.3.0 against database 1.
+And the old mark is now read as an ordinary command, so its edits fall to database 0. Change logs and backups of databases 1 to 15 from unreleased builds before d4ba126f must not be used.
