@@ -67,7 +67,7 @@ The old release was the real program of 39fd952c. The links had 1 to 40 ms.
 | Transfers with tokens at level 1 or 2. The cluster is raised with a shard paused, goes back to 0.3.0, comes again, and is finalized with a shard cut off | In three runs, all 7,969 resends fitted their first answers, and no money was lost |
 | An addition of one shard against one of two, on mixed releases, as a leader dies | In five races the loser added nothing |
 | Moves of scattered ranges under load, each with a killed leader, beside a following backup | In 25 moves and 28,068 increments no reply was wrong, and the restore matched |
-| A `FLUSHALL` in flight while the upgrade is finalized | **It emptied only database 0,** in three runs of three. It erased a later write there, and kept an earlier one in database 1. Finalizing first avoids it. [It is open](bugs/flushall-across-finalize.md) |
+| A `FLUSHALL` in flight while the upgrade is finalized | **It emptied only database 0,** in three runs of three. It erased a later write there, and kept an earlier one in database 1. Finalizing first avoided it. [It is fixed](bugs/flushall-across-finalize.md) |
 
 The session checks the level once, before it sends a request, but the delegate goes on retrying it. I found that by asking what a deleted test had protected.
 

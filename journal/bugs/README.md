@@ -134,7 +134,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 ## Wrong answers
 
 - [A reader of 0.3.0 took the writes of database 1 for those of database 0](old-reader-mixes-the-databases.md)
-- [A `FLUSHALL` during the upgrade to level 4 can spare databases 1 to 15](flushall-across-finalize.md)
+- [A `FLUSHALL` during the upgrade to level 4 could spare databases 1 to 15](flushall-across-finalize.md)
 - [A script of over 16,381 calls named the wrong call](long-script-names-the-wrong-call.md)
 - [A stopping node gave a wrong reply to the command behind a blocking pop](stop-gives-a-wrong-reply-behind-a-pop.md)
 - [`RANDOMKEY` never drew most keys of a hash tag](randomkey-never-draws-most-keys-of-a-tag.md)

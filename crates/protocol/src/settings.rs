@@ -38,6 +38,8 @@ pub struct Settings {
     pub required_moves: MapChanges,
     /// The level that is active.
     pub level: skein_data::Level,
+    /// The cluster was founded below level 4, and this node is bound to that. It may not be active yet.
+    pub has_risen: bool,
     /// A random number, which keeps this process's transaction ids apart from those of a history that was rolled back.
     pub id_salt: u64,
     /// See [`Replica::skip`](crate::Replica::skip).
@@ -82,6 +84,7 @@ impl Settings {
             seal_claim: None,
             required_moves: MapChanges::default(),
             level: skein_data::Level::NEWEST,
+            has_risen: false,
             id_salt: 0,
             skipped: Vec::new(),
             awaits_restore: false,

@@ -67,6 +67,11 @@ impl OwnLevels {
         self.is_known() && self.bound.load(SeqCst) == self.active.load(SeqCst)
     }
 
+    /// Whether it is bound to level 4, in a cluster that was founded below that.
+    pub fn has_risen(&self) -> bool {
+        self.founding < Level::DATABASES && Level(self.bound.load(SeqCst)) >= Level::DATABASES
+    }
+
     /// Nodes that know the cluster's level have told it theirs.
     pub fn note_asked(&self) {
         self.has_asked.store(true, SeqCst);

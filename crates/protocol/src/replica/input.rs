@@ -36,6 +36,8 @@ pub enum Input {
 pub enum Command {
     /// This level is active.
     Activate(Level),
+    /// The node [has risen](crate::Settings::has_risen), as a [turn](crate::take_turn) can find too.
+    Risen,
     /// A client waits for these keys from now on, or for nothing. An [`Event::Woken`](crate::Event::Woken) says when it should try again.
     /// After that attempt the host must say this again, or the next waiter is woken late.
     Wait(WaiterId, Vec<AwaitedKey>),
@@ -77,6 +79,7 @@ impl Replica {
                     self.reporter.wake();
                 }
             }
+            Command::Risen => cx.settings.has_risen = true,
             Command::Wait(waiter, keys) => self.waiters.set(waiter, keys, cx),
             Command::WalkStopped(walk) => self.delegate.leave_snapshots(&walk, walk.end, cx),
             Command::CheckShards => {

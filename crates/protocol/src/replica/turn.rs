@@ -38,9 +38,11 @@ pub struct TurnEnd {
 /// Takes up one turn's requests behind the other input, lets the replica work, and refuses the requests that have waited too long.
 ///
 /// `admission` lends the queues, which other threads may be filling. They are not held while the replica works.
+/// [`has_risen`](crate::Settings::has_risen) is asked after all input is in, since some may have been sent because the node is bound.
 pub fn take_turn<A: DerefMut<Target = Admission>>(
     replica: &mut Replica,
     admission: impl Fn() -> A,
+    has_risen: impl FnOnce() -> bool,
     Readings { now, suspended_us, applied }: Readings,
     store: &impl View,
 ) -> TurnEnd {
@@ -53,6 +55,7 @@ pub fn take_turn<A: DerefMut<Target = Admission>>(
         |ticket, request| inbox.push_back(Input::Submit(ticket, request)),
     );
     let admitted = inbox.len() - others;
+    replica.cx.settings.has_risen |= has_risen();
 
     replica.handle_suspended(suspended_us);
     let alarm_us = replica.advance(now, store);

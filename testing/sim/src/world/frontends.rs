@@ -77,6 +77,11 @@ impl World {
         self.checkers.genuineness.forget_listeners();
     }
 
+    /// Tells a running process that it is bound to level 4, in a cluster that was founded below that.
+    pub fn bind(&mut self, node: NodeId) {
+        self.process(node).replica.borrow_mut().command(Command::Risen);
+    }
+
     /// Raises a running process's level, and gives it a turn.
     pub fn activate(&mut self, node: NodeId, level: skein_data::Level) {
         self.process(node).replica.borrow_mut().command(Command::Activate(level));

@@ -205,7 +205,7 @@ impl World {
         small_margin_bytes.into_iter().for_each(|bytes| replica.set_small_margin(bytes));
         let readings = Readings { now, suspended_us: 0, applied: None };
         let store = ColdStore::new(&process.store.data, cold_percent, now_us);
-        let end = take_turn(&mut replica, || process.admission.borrow_mut(), readings, &store);
+        let end = take_turn(&mut replica, || process.admission.borrow_mut(), || false, readings, &store);
         drop(replica);
         self.finish_work(node, end)
     }

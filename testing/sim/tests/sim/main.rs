@@ -54,6 +54,7 @@ mod moves;
 mod mutants;
 mod neighbours;
 mod offers;
+mod old_flushes;
 mod old_pipelines;
 mod outdated_disks;
 mod outdated_scripts;

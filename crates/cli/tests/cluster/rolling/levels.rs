@@ -106,6 +106,24 @@ fn a_node_that_is_only_bound_does_not_abort_a_block_that_may_have_committed_else
 }
 
 #[test]
+fn a_bound_shard_refuses_a_flush_of_level_3_and_takes_those_of_level_4() {
+    let cluster = Cluster::start_like(Spec { level: Some(PREVIOUS), ..Spec::default() }, 2);
+    assert_eq!(cluster.ask("s0a", &["FLUSHALL"]), ok());
+    for id in ["s1a", "s1b", "s1c"] {
+        assert!(post(&cluster, id, &format!("/level/bind/{}", Level::NEWEST)).contains("200 OK"));
+    }
+    let reply = cluster.connect("s0a").call("FLUSHALL").unwrap();
+    assert!(reply.is_error("REFUSED"), "{reply:?}");
+
+    succeeds(&mut cluster.tool("upgrade --finalize"));
+    for flush in ["FLUSHALL", "FLUSHDB", "EVAL return(redis.call('FLUSHALL')) 0"] {
+        assert_eq!(cluster.ask("s0a", &["SELECT 1", "SET key 1"]), ok());
+        assert_eq!(cluster.ask("s0a", &["SELECT 1", flush]), ok());
+        assert_eq!(cluster.ask("s0a", &["SELECT 1", "SET key 2 NX"]), ok(), "{flush}");
+    }
+}
+
+#[test]
 fn a_node_of_an_added_shard_does_not_deny_a_new_command_before_it_has_heard_the_level() {
     let mut cluster = Cluster::start_like(Spec { level: Some(PREVIOUS), ..Spec::default() }, 1);
     succeeds(&mut cluster.tool("upgrade --finalize"));

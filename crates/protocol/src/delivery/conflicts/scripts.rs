@@ -66,7 +66,7 @@ impl Conflicts {
             let is_later = other.floor > self.locks[id].floor;
             if other.is_delivered { !is_later } else { is_later && other.voted_up_to.is_none() }
         };
-        !self.has_flush()
+        self.flushes.is_empty()
             && !self.has_slot_lock()
             && others.inspect(|_| cx.count_steps(1)).all(|other| yields(&self.locks[other]))
     }

@@ -62,7 +62,7 @@ impl Conflicts {
                 || self.imminent_writer(row).is_some()
         };
         row.is_some_and(has_writer)
-            || (self.has_flush() && self.flushes.locks().any(|flush| self.has_voted(flush)))
+            || (!self.flushes.is_empty() && self.flushes.locks().any(|flush| self.has_voted(flush)))
     }
 
     /// The floor of the key's next writer, if that involves no other shard and waits only for transactions that have

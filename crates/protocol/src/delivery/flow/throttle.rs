@@ -334,7 +334,7 @@ impl Throttle {
     /// The throttled transactions that should be abandoned because a flush is open. It waits for them, and all others wait for it.
     pub fn throttled_before_flush(&self, queues: Queues) -> Vec<TxnId> {
         let is_in_the_way = |open: &Open| open.may_be_abandoned() && !open.part.flushes();
-        let queued = self.ids().take_while(|_| queues.conflicts.has_flush());
+        let queued = self.ids().take_while(|_| queues.conflicts.flushers().next().is_some());
         queued.filter(|id| queues.open.get(id).is_some_and(is_in_the_way)).collect()
     }
 }

@@ -188,7 +188,8 @@ impl World {
         self.spawn(node, move || {
             let mut replica = replica.borrow_mut();
             let readings = Readings { now, suspended_us: 0, applied: Some(applied) };
-            let end = take_turn(&mut replica, || admission.borrow_mut(), readings, &*disk.borrow_mut());
+            let end =
+                take_turn(&mut replica, || admission.borrow_mut(), || false, readings, &*disk.borrow_mut());
             *host.status.lock() = Some(replica.status());
             host.leads.store(replica.leads(), Relaxed);
             host.state.space.is_shard_full.store(replica.is_shard_full(), Relaxed);
