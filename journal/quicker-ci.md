@@ -36,6 +36,8 @@ No check was dropped or loosened, and nothing is retried.
 ## What I tried or weighed
 
 - **Building the mutants' copy at idle priority.** After ten minutes it was still compiling dependencies, behind the cluster tests. It now builds with the others.
+- **A second build that nobody asked for.** In the first run from a fresh clone, `cargo test` waited 257 s for Cargo's lock. The searches held it, and were building everything again at idle priority.
+  Cargo drops the debug information of a macro's dependency unless a selected target uses it too. So `--test exhaustive` gave `unicode-ident` another hash, and with it every macro and all that uses one. The profile now fixes that setting.
 - **A test runner that schedules single tests** would overlap the cluster tests with the simulator's. But CI would no longer run the README's own command, and the time is met without it. It is the next step if the tests grow.
 - **A stall for the dated search.** The filter `no_course` passes over `no_dated_course`. With a stall that search ran out of 24 GB after three minutes, so it stays out, and a comment says so.
 - **I expected the cluster tests to fail beside other work.** In three runs at loads of 150 to 350, none failed for that reason.
