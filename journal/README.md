@@ -132,6 +132,7 @@ The `Status:` line under each title says whether the entry still applies.
 - [Bursts on the busiest shard, and the core that takes the interrupts](interrupts.md)
 - [Packets, wake-ups and syncs](packets.md)
 - [Pacing](pacing.md)
+- [Pacing by the machine's load](pacing-by-load.md)
 - [Reads in two delays, again](two-delay-reads.md)
 - [The fixed cost of a shard](cheap-rounds.md)
 - [Where a slow request waited](traces.md)

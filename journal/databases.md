@@ -57,4 +57,4 @@ Three things went wrong:
 - After `add-shard`, a `FLUSHDB` ended every feed, which took the flush on the empty shard for the sign of a lost move. A model found that on real processes, and 3 of 400 seeds that resize show it too.
 - The new field changed every key's hash, and a simulated job queue then took 4,188 delays in place of 3,086. A node remembers hot keys in 128 places by that hash, so the likely cause is that two now met.
   Database 0 has its old hashes again, but other names can be as unlucky.
-- A model's review found that [a `FLUSHALL` during the upgrade can spare the new databases](bugs/flushall-across-finalize.md).
+- A model's review found that [a `FLUSHALL` during the upgrade could spare the new databases](bugs/flushall-across-finalize.md). That is fixed.
