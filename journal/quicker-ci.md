@@ -4,6 +4,9 @@ Status: current.
 
 `.ci/run` took 47 to 49 minutes on 32 cores. It ran its steps one after another, and stopped at the first failure. So a day's work got one or two full runs, each of which showed one fault.
 
+**It now takes 17.2 minutes** from a fresh clone on a quiet machine, with the tools and the previous release already in their cache (cd1b498d). Building took 235 s, `cargo test` 514, the remaining real processes 180, and the quiet tests 100.
+The run before it also passed, in 22.5 minutes, with an empty cache, other builds beside it, and the second build that is described below.
+
 ## Where the time goes
 
 These are from one run of d564dba0, with dependencies already built, on a machine that other builds kept at a load of 150 to 220. It took 17.7 minutes.
@@ -63,6 +66,7 @@ Nine more mutants survived the first full hunt. Four were new, and had never bee
 
 ## Still to do
 
+- Only two full runs in a row have passed. Flakes need many more to show.
 - The client's tests against fake clusters still race a real clock.
 - Three mutants need 6,700 to 9,100 seeds, on one thread each. They should get directed tests.
 - A new version number renames every crate's artifacts, so it rebuilds everything from nothing. Change it when nobody else is building.
