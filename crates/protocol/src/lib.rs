@@ -69,4 +69,5 @@ pub use skein_multicast::{Tally, Term, Testimony};
 pub use status::{Shortfall, Stall, Status, Waiting};
 pub use time::Now;
 pub use time::clock_skew::MAX_CLOCK_SKEW_US;
+pub use time::fixed_pace::FixedPace;
 pub use transfer_reason::TransferReason;

@@ -48,6 +48,7 @@ mod security;
 mod settings;
 mod shutdown;
 mod stats;
+mod switches;
 mod time_note;
 mod witness_note;
 mod worker;

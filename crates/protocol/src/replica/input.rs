@@ -3,7 +3,7 @@
 use skein_data::{AwaitedKey, Level, MapChanges, Succession, WaiterId, Walk};
 
 use super::Replica;
-use crate::{Message, NodeId, Prepared, Receipt, Request, Tick, Ticket, TxnId};
+use crate::{FixedPace, Message, NodeId, Prepared, Receipt, Request, Tick, Ticket, TxnId};
 
 /// Something that has happened. It waits for the next turn, so more of them give larger batches.
 #[derive(Clone, Debug)]
@@ -60,6 +60,8 @@ pub enum Command {
     Busy(u64),
     /// A timer has woken the host's thread so many microseconds late. Without these there is no batching delay.
     Woken(u64),
+    /// An experiment fixes the pace, or frees it again.
+    FixPace(FixedPace),
 }
 
 impl Replica {
@@ -107,6 +109,7 @@ impl Replica {
                 }
             }
             Command::Woken(late_us) => cx.pacing.on_woken(late_us, cx.round_trip_us()),
+            Command::FixPace(fixed) => cx.pacing.fixed = fixed,
         }
     }
 }

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use self::heartbeats::Heartbeats;
 use self::read_index::ReadIndex;
-use self::rounds::FULL_ROUND;
+use self::rounds::FULL_BLOCK;
 use super::leadership::Speed;
 use super::slow_disks::SlowPeers;
 use super::timers::ANSWER;
@@ -189,7 +189,7 @@ impl Group {
         let index = self.append_to_draft(entry);
         let leader = self.leader();
         if leader.draft.len() as u64 >= cx.settings.limits.block_bytes {
-            leader.waiting += FULL_ROUND;
+            leader.waiting = leader.waiting.max(FULL_BLOCK);
             self.seal();
         }
         index
