@@ -9,4 +9,7 @@ has a copy of every open file, and so of the lock. Only a program that makes clu
 
 ## Fix
 
-Formatting unlocks the folder, which acts on every copy. `identity::tests::a_formatted_folder_is_free_although_another_thread_starts_programs` fails without that.
+The first fix unlocked the folder after formatting, which acts on every copy. That cured one caller and left the kind: a test that closed a node's folder and opened it again, beside one that ran `cp`, later failed a whole run of CI.
+Now the folder's lock and the seal's each unlock when they are dropped. The other locks of files wait for their turn, or belong to a command that takes them once.
+
+`identity::tests::a_folder_is_free_after_its_use_although_another_thread_starts_programs` and `file::tests::a_seal_is_free_after_its_use_although_another_thread_starts_programs` fail without that.

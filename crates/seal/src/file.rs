@@ -32,6 +32,13 @@ fn identify_memory(file: &File, boot_id: &str) -> io::Result<u64> {
     Ok(identify(&file, (boot_id, file.ctime(), file.ctime_nsec(), file.nlink())))
 }
 
+impl Drop for Mapping {
+    /// Closing would not do while another thread is starting a program, which shares the lock until it has started.
+    fn drop(&mut self) {
+        drop(self.lock.unlock());
+    }
+}
+
 impl Mapping {
     fn identify(&self) -> io::Result<u64> {
         identify_memory(&self.lock, &self.boot_id)
@@ -163,6 +170,17 @@ mod tests {
     #[test]
     fn a_folder_that_is_not_in_memory_is_refused() {
         assert!(prepare_folder(Path::new("/proc/self/seals")).unwrap_err().to_string().contains("tmpfs"));
+    }
+
+    #[test]
+    fn a_seal_is_free_after_its_use_although_another_thread_starts_programs() {
+        let folder = TempDir::new_in("/dev/shm").unwrap();
+        let starter = std::thread::spawn(|| {
+            (0..100).for_each(|_| assert!(std::process::Command::new("true").status().unwrap().success()));
+        });
+        while !starter.is_finished() {
+            Seal::open(folder.path(), "c", "n", folder.path()).unwrap();
+        }
     }
 
     #[test]

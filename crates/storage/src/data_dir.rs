@@ -59,7 +59,7 @@ pub struct DataDir {
     levels: Levels,
     /// The folders of the log and the store, while those are open.
     open_parts: Arc<Mutex<[Weak<OwnFolder>; 2]>>,
-    _lock: Arc<File>,
+    _lock: Arc<identity::FolderLock>,
 }
 
 /// Everything that a node finds when it starts.

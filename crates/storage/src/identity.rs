@@ -100,12 +100,24 @@ impl Identity {
     }
 }
 
-/// Makes the folder if need be, and locks it against other processes until the result is dropped.
-pub(crate) fn lock(path: &Path) -> Result<File, Error> {
+/// Keeps other processes out of a folder until it is dropped.
+#[derive(Debug)]
+pub(crate) struct FolderLock(File);
+
+impl Drop for FolderLock {
+    /// Closing would not do while another thread is starting a program, which shares the lock until it has started.
+    fn drop(&mut self) {
+        // If this fails, closing still ends the lock, only later.
+        drop(self.0.unlock());
+    }
+}
+
+/// Makes the folder if need be, and locks it.
+pub(crate) fn lock(path: &Path) -> Result<FolderLock, Error> {
     fs::create_dir_all(path).at(path)?;
     let lock = File::open(path).at(path)?;
     match lock.try_lock() {
-        Ok(()) => Ok(lock),
+        Ok(()) => Ok(FolderLock(lock)),
         Err(TryLockError::WouldBlock) => {
             Err(refused(path, "another process is using it; stop that one first"))
         }
@@ -124,7 +136,7 @@ pub(crate) fn is_in_empty_folder(name: &std::ffi::OsStr) -> bool {
 
 /// Gives an empty folder the id `new`, which must be random, unless it has one. Returns its id once that is durable.
 pub fn format(path: &Path, new: FolderId) -> Result<FolderId, Error> {
-    let lock = lock(path)?;
+    let _lock = lock(path)?;
     let id = match Identity::read(path)? {
         Some(identity) => identity.folder_id().ok_or_else(|| {
             let [node, cluster] = ["node", "cluster"].map(|name| identity.field(name).unwrap_or("unknown"));
@@ -148,8 +160,7 @@ pub fn format(path: &Path, new: FolderId) -> Result<FolderId, Error> {
     // An earlier call may have been killed before its last sync.
     files::sync_folder(path)?;
     files::sync_folder(&path.join(".."))?;
-    // Closing would not do while another thread is starting a program, which shares the lock until then.
-    lock.unlock().at(path).map(|()| id)
+    Ok(id)
 }
 
 #[cfg(test)]
@@ -160,8 +171,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_formatted_folder_is_free_although_another_thread_starts_programs() {
-        let (folder, is_over) = (tempfile::tempdir().unwrap(), AtomicBool::new(false));
+    fn a_folder_is_free_after_its_use_although_another_thread_starts_programs() {
+        let [formatted, opened] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let is_over = AtomicBool::new(false);
         let id = "d494-47f4-af53-3d9b-0b63".parse().unwrap();
         let outcome = std::thread::scope(|scope| {
             scope.spawn(|| {
@@ -169,7 +181,10 @@ mod tests {
                     Command::new("true").status().unwrap();
                 }
             });
-            let outcome = (0..200).try_for_each(|_| format(folder.path(), id).map(drop));
+            let outcome = (0..200).try_for_each(|_| {
+                format(formatted.path(), id)?;
+                crate::DataDir::open(opened.path(), "c1", 0, "s0a").map(drop)
+            });
             is_over.store(true, Relaxed);
             outcome
         });
