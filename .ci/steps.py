@@ -50,6 +50,7 @@ def builds() -> list[Step]:
         Step("build-mutants", BUILD, f"{MUTANTS} --build", ("fetch",)),
         Step("format", BUILD, "cargo fmt --all --check", ("fetch",)),
         Step("default-binary", BUILD, f"""[[ $({defaults}) == '"default_run":"skein"' ]]""", ("fetch",)),
+        Step("profile", BUILD, "scripts/check-profile", ("fetch",)),
         Step("lint", BUILD, "scripts/lint", ("install",)),
         # Security advisories need a database from the network, so the hosted workflow checks those.
         Step("deny", BUILD, "cargo deny --workspace --locked check bans licenses sources", ("fetch", "install")),
