@@ -11,6 +11,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use skein_data::{Cost, Key, Record, Version};
 
+use crate::heat::Heat;
+
 /// Keys that share a slot push each other out, unless the first is hot.
 const SLOTS: usize = 128;
 
@@ -49,6 +51,7 @@ pub struct HotKeys {
     until_us: AtomicU64,
     /// How many requests have taken turns.
     turns: AtomicU64,
+    pub(crate) heat: Heat,
 }
 
 #[derive(Debug)]
@@ -67,7 +70,8 @@ struct Slot {
 
 impl Default for HotKeys {
     fn default() -> Self {
-        Self { slots: std::array::from_fn(|_| Mutex::default()), until_us: 0.into(), turns: 0.into() }
+        let slots = std::array::from_fn(|_| Mutex::default());
+        Self { slots, until_us: 0.into(), turns: 0.into(), heat: Heat::default() }
     }
 }
 

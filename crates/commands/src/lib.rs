@@ -20,6 +20,7 @@ mod family;
 mod filter;
 mod fingerprint;
 mod group_reply;
+mod heat;
 mod hot_keys;
 mod interpreter;
 mod key_scan;

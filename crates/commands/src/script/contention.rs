@@ -1,7 +1,7 @@
 //! What a request does about keys that change between its runs and their commits.
 //!
-//! If they are all on one shard, that is its **decider**: its leader runs the script again once the others have voted. This fails if
-//! the other shards' steps change too, or if the script is too slow for a leader. The request then waits for a [`Turn`].
+//! If the [hottest](crate::heat) are all on one shard, that is its **decider**: its leader runs the script again once the others have voted.
+//! This fails if the other shards' steps change too, or if the script is too slow for a leader. The request then waits for a [`Turn`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -13,10 +13,11 @@ use skein_data::{Cost, Key, SlotMap, Step, Transaction, Write};
 use super::Execution;
 use super::read_cache::ReadCache;
 use super::run::Run;
+use crate::heat::is_comparable;
 use crate::hot_keys::KeyRecords;
 use crate::node::ScriptHost;
 
-/// A request takes a turn once it has lost this many conflicts, or one on several shards. Before, it may only have needed a decider.
+/// A request takes a turn once it has lost this many conflicts, or one at hot keys of several shards. Before, it may only have needed a decider.
 const CONFLICTS_BEFORE_TURN: u32 = 2;
 
 /// A line helps a crowd at the same keys. If a node's runs of a script lose at more keys than this, those in different lines would
@@ -47,18 +48,17 @@ pub(super) struct Contention {
 }
 
 impl Contention {
-    fn is_hot(&self, key: &Key) -> bool {
+    pub(super) fn is_hot(&self, key: &Key) -> bool {
         self.changed.contains(key) || self.recalled.contains_key(key)
     }
 
     /// A key of the only shard on which `run` has seen hot keys. A turn protects its own shard, and mostly the others too.
-    fn decider<'a>(&self, run: &'a Run, slots: &SlotMap) -> Option<&'a Key> {
+    fn decider<'a>(&self, run: &'a Run, host: &dyn ScriptHost) -> Option<&'a Key> {
+        let slots = host.slot_map();
         let turn_shard = self.turn.as_ref().map(|turn| slots.shard_of(&turn.key));
-        let hot = run.decisive_keys().filter(|key| self.is_hot(key));
-        let mut hot = hot.map(|key| (key, slots.shard_of(key)));
-        let is_protected = |shard| self.has_failed_in_turn && Some(shard) == turn_shard;
-        let (key, shard) = hot.find(|(_, shard)| !is_protected(*shard))?;
-        hot.all(|(_, other)| other == shard || is_protected(other)).then_some(key)
+        let is_protected = |key: &Key| self.has_failed_in_turn && Some(slots.shard_of(key)) == turn_shard;
+        let hot = hottest(run.decisive_keys().filter(|key| self.is_hot(key) && !is_protected(key)), host);
+        hot.first().copied().filter(|_| are_on_one_shard(&hot, slots))
     }
 
     /// What the last run has used of `keys`, unless one was unknown or they have more than `most_bytes`.
@@ -93,10 +93,12 @@ impl Contention {
         [began_us, running_us]: [u64; 2],
         host: &dyn ScriptHost,
     ) -> Option<Turn> {
-        let mut shards = self.changed.iter().map(|key| host.slot_map().shard_of(key));
-        let is_starved = shards
-            .next()
-            .is_some_and(|first| conflicts >= CONFLICTS_BEFORE_TURN || shards.any(|it| it != first));
+        if is_whole {
+            self.note_attempt(run, host);
+        }
+        let is_starved = !self.changed.is_empty()
+            && (conflicts >= CONFLICTS_BEFORE_TURN
+                || !are_on_one_shard(&hottest(self.changed.iter(), host), host.slot_map()));
         if !self.changed.is_empty()
             && let Some(key) = run.decisive_keys().find(|key| self.changed.contains(key))
             && let Some((eval, hot)) = program.scripts().next().zip(host.hot_keys())
@@ -109,7 +111,10 @@ impl Contention {
                 let key = run
                     .decisive_keys()
                     .find(|key| self.changed.contains(key) || hot.recall(key, now_us).is_some())?;
-                hot.note_turn(key, eval.sha1, now_us);
+                // One request's bad luck lines up only itself.
+                if hot.heat.note_starved(key, now_us) {
+                    hot.note_turn(key, eval.sha1, now_us);
+                }
                 key
             } else {
                 run.decisive_keys().find(|key| self.is_hot(key) && hot.needs_turn(key, eval.sha1, now_us))?
@@ -132,6 +137,16 @@ impl Contention {
         self.should_commit = turn.is_held && is_whole;
         (turn.running_us, turn.is_ending) = (running_us, self.should_commit && !self.has_failed_in_turn);
         Some(turn.clone())
+    }
+
+    /// Counts the keys that `run` may contend for. A run that knows of no hot key is spared that.
+    fn note_attempt(&self, run: &Run, host: &dyn ScriptHost) {
+        let Some(hot) = host.hot_keys().filter(|_| run.decisive_keys().any(|key| self.is_hot(key))) else {
+            return;
+        };
+        let (read, written) = (BTreeSet::from_iter(run.decisive_keys()), run.written_keys());
+        let contended = read.into_iter().filter(|key| written.contains(key) || self.is_hot(key));
+        contended.for_each(|key| hot.heat.note_attempt(key, host.monotonic_us()));
     }
 
     /// A node soon lets a script try a decider again, unless its runs keep writing other things on other shards.
@@ -180,6 +195,18 @@ impl Contention {
     }
 }
 
+/// Those of `keys` whose heat is comparable to the highest among them.
+fn hottest<'a>(keys: impl Iterator<Item = &'a Key>, host: &dyn ScriptHost) -> Vec<&'a Key> {
+    let heat = |key| host.hot_keys().map_or(0, |hot| hot.heat.attempts(key, host.monotonic_us()));
+    let counted = Vec::from_iter(keys.map(|key| (key, heat(key))));
+    let highest = counted.iter().map(|(_, count)| *count).max().unwrap_or(0);
+    counted.into_iter().filter(|(_, count)| is_comparable(*count, highest)).map(|(key, _)| key).collect()
+}
+
+fn are_on_one_shard(keys: &[&Key], slots: &SlotMap) -> bool {
+    keys.windows(2).all(|pair| slots.shard_of(pair[0]) == slots.shard_of(pair[1]))
+}
+
 impl Execution {
     /// Chooses a shard that may decide last on a run of several, and gives it the replies. Returns the records that
     /// the run has used of the others.
@@ -203,7 +230,7 @@ impl Execution {
         if self.contention.turn.is_some() && !self.contention.has_failed_in_turn {
             return None;
         }
-        let Some(key) = self.contention.decider(run, slots).cloned() else {
+        let Some(key) = self.contention.decider(run, host).cloned() else {
             let is_worthwhile = self.conflicts > 0 || self.program.size_bytes() <= MAX_DECIDED_BYTES as usize;
             return (!has_guessed && is_worthwhile && run.reads_one_shard(slots)).then(Box::default);
         };

@@ -2,7 +2,9 @@
 
 use std::error::Error;
 
-use skein_data::{Answer, Condition, Deadline, ExpiryOp, Key, Op, Output, SlotMap, Step, Token, Transaction};
+use skein_data::{
+    Answer, Condition, Deadline, ExpiryOp, Key, Level, Op, Output, SlotMap, Step, Token, Transaction,
+};
 use skein_protocol::{NodeId, Settings, Ticket};
 use skein_sim::world::{Conditions, TraceLine, World};
 
@@ -19,6 +21,8 @@ pub struct TestCluster {
     slots: SlotMap,
     /// The trace since [`START_US`].
     pub lines: Vec<TraceLine>,
+    /// The level that its scripts find active.
+    pub level: Level,
 }
 
 /// The usual settings, but that a leader never waits to fill a block.
@@ -71,7 +75,7 @@ impl TestCluster {
         world.introduce_leaders();
         world.run_until(START_US)?;
         world.take_trace();
-        Ok(Self { world, slots, lines: Vec::new() })
+        Ok(Self { world, slots, lines: Vec::new(), level: Level::NEWEST })
     }
 
     pub fn run(&mut self, for_us: u64) -> TestResult {
@@ -145,7 +149,11 @@ impl TestCluster {
         text: &str,
     ) -> TestResult<Ticket> {
         let keys: Vec<_> = names.iter().map(|name| self.key(name)).collect::<TestResult<_>>()?;
-        let step = Step { position: 0, key: Key::data(""), op: skein_sim::eval(source, &keys, &[], false) };
+        let mut step =
+            Step { position: 0, key: Key::data(""), op: skein_sim::eval(source, &keys, &[], false) };
+        if let Op::Eval(eval) = &mut step.op {
+            eval.level = self.level;
+        }
         let mut transaction = self.transaction(None, text)?;
         transaction.steps.iter_mut().for_each(|step| step.position += 1);
         transaction.steps.insert(0, step);

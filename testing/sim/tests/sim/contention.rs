@@ -1,5 +1,6 @@
 //! Scripts of several shards that contend for a few keys: deciders, and turns.
 
+use skein_data::Level;
 use skein_protocol::{Mark, Ticket};
 use skein_sim::world::Topic;
 
@@ -13,39 +14,52 @@ const TWO_COUNTERS: &str =
     "local _ = redis.call('INCRBY', KEYS[3], 1) return redis.call('INCRBY', KEYS[1], 1)";
 
 /// Buyers who each send their next order as soon as the last is answered.
-struct Crowd {
-    cluster: TestCluster,
+pub struct Crowd {
+    pub cluster: TestCluster,
     source: String,
     /// The nodes that take their orders.
     delegates: &'static [&'static str],
+    /// So many of them share the first one's wallet.
+    pub sharing: usize,
     /// Each buyer's open order, and when it was sent.
     open: Vec<(Ticket, u64)>,
     /// Each answered order's buyer, number and wait.
-    answers: Vec<(usize, Option<i64>, u64)>,
+    pub answers: Vec<(usize, Option<i64>, u64)>,
 }
 
 impl Crowd {
-    fn new(source: &str, buyers: usize, preparation: &str) -> TestResult<Self> {
+    pub fn new(source: &str, buyers: usize, preparation: &str) -> TestResult<Self> {
+        Self::at(Level::NEWEST, source, buyers, preparation)
+    }
+
+    pub fn at(level: Level, source: &str, buyers: usize, preparation: &str) -> TestResult<Self> {
         let mut cluster = TestCluster::new(settings(3))?;
+        cluster.level = level;
         for buyer in 0..buyers {
             cluster.ask("s0a", &preparation.replace("wallet", &wallet(buyer)))?;
         }
         cluster.run(20 * DELAY_US + buyers as u64 * DELAY_US)?;
-        let mut crowd =
-            Self { cluster, source: source.into(), delegates: &NODES, open: Vec::new(), answers: Vec::new() };
+        let mut crowd = Self {
+            cluster,
+            source: source.into(),
+            delegates: &NODES,
+            sharing: 1,
+            open: Vec::new(),
+            answers: Vec::new(),
+        };
         crowd.open = (0..buyers).map(|buyer| crowd.order(buyer)).collect::<TestResult<_>>()?;
         Ok(crowd)
     }
 
     fn order(&mut self, buyer: usize) -> TestResult<(Ticket, u64)> {
-        let keys = ["n0".to_owned(), wallet(buyer), "n1".to_owned()];
+        let keys = ["n0".to_owned(), wallet(if buyer < self.sharing { 0 } else { buyer }), "n1".to_owned()];
         let is_up = |name: &&str| node(name).is_ok_and(|id| self.cluster.world.status(id).is_some());
         let delegate =
             self.delegates.iter().copied().cycle().skip(buyer).find(is_up).ok_or("no node is up")?;
         Ok((self.cluster.eval(delegate, &self.source, &keys)?, self.cluster.world.now_us()))
     }
 
-    fn run(&mut self, delays: u64, orders_again: bool) -> TestResult {
+    pub fn run(&mut self, delays: u64, orders_again: bool) -> TestResult {
         for _ in 0..delays {
             self.cluster.run(DELAY_US)?;
             self.cluster
@@ -68,7 +82,7 @@ impl Crowd {
 
     /// Lets them buy for so many delays. Every order must commit within `longest` delays with a number of its own, and the
     /// slowest buyer must get half as many as the mean.
-    fn sell(mut self, delays: u64, longest: u64) -> TestResult<Self> {
+    pub fn sell(mut self, delays: u64, longest: u64) -> TestResult<Self> {
         self.run(delays, true)?;
         self.run(longest, false)?;
         ensure(self.open.iter().all(|(_, sent_us)| *sent_us == u64::MAX), "an order without an answer")?;
@@ -83,7 +97,7 @@ impl Crowd {
         Ok(self)
     }
 
-    fn times(&self, mark: Mark) -> u64 {
+    pub fn times(&self, mark: Mark) -> u64 {
         let text = format!("({mark:?})");
         self.cluster.lines.iter().filter(|line| line.text == text).count() as u64
     }

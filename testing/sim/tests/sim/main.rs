@@ -38,6 +38,7 @@ mod headcounts;
 mod heirs;
 mod histories;
 mod hot_accounts;
+mod hot_sales;
 mod idle;
 mod idle_listeners;
 mod initialization;
