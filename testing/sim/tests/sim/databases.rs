@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use skein_data::Database;
+use skein_data::{Blob, Change, Database, Edit, EditOp, Handover, Timestamp};
 use skein_protocol::{MoveOrder, NodeId};
 use skein_sim::sessions::{Connection, Sessions};
 use skein_sim::world::Device;
@@ -114,6 +114,51 @@ fn a_blocks_select_lasts_only_if_that_commits() -> TestResult {
     let stage = &mut Stage::new()?;
     stage.ask("SET k 0; MULTI; SELECT 1; SET k 1; EXEC; GET k", "*2 +OK +OK; $1 1")?;
     stage.ask("MULTI; SELECT 1; EXEC NX k; GET k", "*-1; $1 0")
+}
+
+#[test]
+fn a_resend_on_the_same_connection_finds_the_token_of_a_block_that_selects() -> TestResult {
+    let stage = &mut Stage::new()?;
+    let sent = stage.cluster.world.now_us() / 1_000;
+    for (selected, sum) in [(6, "$-1; $-1"), (1, "$1 1; $-1")] {
+        let block = format!("MULTI; ONCE t{selected} SENT {sent}; SELECT {selected}; INCR n{selected}; EXEC");
+        stage.open(&format!("SELECT 1; {block}; {block}"))?;
+        stage.ask(&format!("SELECT 1; GET n{selected}; SELECT 6; GET n{selected}"), sum)?;
+    }
+    Ok(())
+}
+
+/// The keys of the edits in an encoded change, as release 0.3.0 reads them. It knows no databases, and only the first four operations.
+fn keys_read_by_old_release(bytes: &[u8]) -> Option<Vec<Blob>> {
+    type Head = (Timestamp, u64, u64, i64, bool, Option<Handover>, bool);
+    let ((_, count), mut rest) = postcard::take_from_bytes::<(Head, usize)>(bytes).ok()?;
+    let mut keys = Vec::new();
+    for _ in 0..count {
+        let ((_, _, key), op) = postcard::take_from_bytes::<(u16, u32, Blob)>(rest).ok()?;
+        op.first().filter(|&&tag| tag < 4)?;
+        rest = postcard::take_from_bytes::<EditOp>(op).ok()?.1;
+        keys.push(key);
+    }
+    Some(keys)
+}
+
+#[test]
+fn a_reader_of_the_previous_release_reads_only_changes_of_database_0() -> TestResult {
+    for numbers in [[0, 0], [0, 1], [1, 0], [15, 15], [1, 6]] {
+        let mut change = Change::default();
+        change.edits.extend(numbers.map(|number| Edit {
+            member: 0,
+            position: 0,
+            database: Database::ALL[number],
+            key: "k".into(),
+            op: EditOp::Add(1),
+        }));
+        let bytes = postcard::to_stdvec(&change)?;
+        ensure(postcard::from_bytes(&bytes) == Ok(change), numbers)?;
+        let keys = keys_read_by_old_release(&bytes);
+        ensure(keys == (numbers == [0, 0]).then(|| vec!["k".into(); 2]), (numbers, &keys))?;
+    }
+    Ok(())
 }
 
 #[test]
