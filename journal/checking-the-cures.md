@@ -1,6 +1,6 @@
 # A model's check of the cures after 0.3.0
 
-Status: done. Three of its finds were open when it was written.
+Status: done. Three of its finds were open when it was written, and have since been fixed and [checked](#a-second-check-of-the-late-fixes).
 
 A model that wrote none of the code read each cure, and tried its suspicions on real processes. It also recorded clients' requests under faults, as in [the earlier check](promise-check.md).
 **It saw no lost write or split commit.** It found six faults, and the record showed none of them.
@@ -45,3 +45,22 @@ It had 16 rounds and 279,798 requests, on debug builds from b851b2cd to 0e4a43fa
 | Moves of many ranges at once | Restarts, subscribers, listings, a feed and backups |
 
 It did not try S3, systemd, Kubernetes, the folders of levels 1 and 2, full disks or the job frameworks.
+
+## A second check, of the late fixes
+
+Another model, which had written none of them, tried five late fixes and the withdrawal of pipelines. It used release builds of d9c097c2 and of 0.3.0, with three shards as separate processes on a busy machine.
+**It found no loss and no wrong answer.**
+
+| What | How it was tried |
+| --- | --- |
+| [Withdrawn pipelines](withdrawals.md) | 10,967 pipelines of up to 1,500 commands, blocks and scripts, through 379 faults and 162 orders to move a slot. One or two leaders were killed or paused, or a shard and another's leader. Two of the five runs rolled up from 0.3.0 and finalized. 935 commands were refused for a neighbour's shard |
+| [A flush across finalizing](bugs/flushall-across-finalize.md) | 86 clusters that this release founded at level 3, each with one flush: plain, in a script or under a token. 59 had killed leaders, 33 a move, and most a shard whose clock was a minute fast. Keys written in pairs to two databases stayed pairs, and the feed matched. 59 flushes were unanswered when the first `--finalize` returned, and 13 of those committed |
+| [A token and `SELECT`](bugs/token-in-a-block-that-selects.md) | 1,500 random blocks, some `ASYNC`, each sent twice and followed by `OUTCOME`. 894 committed, each once |
+| [Readers of 0.3.0](bugs/old-reader-mixes-the-databases.md) | Its feed stopped at each of nine kinds of change to another database, and at a `FLUSHDB`. It showed a `FLUSHALL` rightly, and went on. Its following backup left a gap of under a second at each such write, and this release restored it rightly at seven moments |
+| Scripts that count subscribers | 1,874 scripts mixed counts with writes, picks and `KEYS`, beside moves and killed leaders. None was refused, and none acted on a guess |
+| [A hot script's last write](bugs/last-write-sends-a-hot-script-to-the-line.md) | 19,171 sales with their lines in any order, 2,102 resends and 32 faults or moves, through an upgrade from 0.3.0. Every seat was sold once, and paid for |
+
+Each writer of pipelines owned its keys, so a sequential model predicted every reply. Other clients' reads had to show a fresh prefix of that model, and the feed and a restored backup had to equal the data.
+That checker failed when applied commands were passed off as refused. The others were never made to fail on purpose, and the upgrade never went back.
+
+The [case left of overdue writes](overdue-writes.md#what-stays) was tried only in the simulator.

@@ -111,3 +111,15 @@ I found no way in which the four late fixes lose data or give a wrong answer.
 
 Two limits remain. No test in CI runs a reader of 0.3.0 against database 1.
 And the old mark is now read as an ordinary command, so its edits fall to database 0. Change logs and backups of databases 1 to 15 from unreleased builds before d4ba126f must not be used.
+
+## Five replicas that stop electing
+
+A third model reviewed 588bfdc2, which it had not written, and ran both tests with and without the mutant `LastResortGivesUp`. **The checks are at least as strict as in 0.3.0.**
+
+`five_replicas_stop_electing_once_nobody_has_done_better` replaced no test, only the name of the one that must catch that mutant. The mutant's edit is the same.
+The former, `five_replicas_take_turns_until_one_can_lead_across_broken_links`, keeps all its layouts, times and limits, and has four layouts more. It runs at levels 3 and 4 in place of 2 and 3, since level 2 no longer runs.
+
+Both fail with the mutant. The former does only because it finds no leader at one instant. The new one sees the highest ballot rise by two or three rounds in each of its layouts, where it otherwise stays at 4 for six minutes.
+
+It leaves out one of the four new layouts, because [elections do go on there](bugs/five-replicas-elect-slowly-beside-a-hung-disk.md#elections-that-go-on): the round rose from 6 to 10 in five minutes.
+0.3.0 never checked that. The known issues list it, and the former test still demands commits in that layout.

@@ -34,4 +34,4 @@ the old owner just after the flip, and the new one just before. The node reads i
 
 `old_flushes` in the simulator has a test for each rule, which catches its mutant. `rolling::levels` shows the refusal on real processes.
 
-No test has a move or a change of leader during the flush. The random seeds never bind a node.
+No test in CI has a move or a change of leader during the flush, but [a check on real processes](../checking-the-cures.md#a-second-check-of-the-late-fixes) had both. The random seeds never bind a node.

@@ -26,7 +26,8 @@ The programs of 0.3.0 then did this, on a finalized cluster with a write to data
 
 ## Test
 
-`what_names_a_key_without_its_space_keeps_its_database` in `crates/format/tests/golden.rs` pins the mark's bytes, and fails without the fix. No test in CI runs a reader of 0.3.0 against database 1; the table is from one run.
+`what_names_a_key_without_its_space_keeps_its_database` in `crates/format/tests/golden.rs` pins the mark's bytes, and fails without the fix. `databases` in the simulator decodes changes by the rules of 0.3.0, and catches the mutant `OldReaderMixesDatabases`.
+No test in CI runs the real 0.3.0 against database 1. The table is from one run, and [a later check](../checking-the-cures.md#a-second-check-of-the-late-fixes) agreed on the feed and the backup.
 
 ## Cost
 

@@ -24,6 +24,7 @@ In a block with a token, a `SELECT` of another database fails as it is queued, a
 ## Test
 
 The transcript `crates/commands/tests/transcripts/select` has the `SELECT` before `ONCE`, after it, and behind a deferred script. It also resends a block that selects its own database.
+`databases` in the simulator resends both kinds on one connection, and catches the mutant `BlockLeavesItsTokensDatabase`.
 
 The test of saved answers had this very block, but resent it on a new connection, which is in database 0. That line is gone. Two tests of levels now send their `SELECT 1` in a block without a token.
 
