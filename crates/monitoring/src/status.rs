@@ -22,6 +22,8 @@ pub struct StoreStatus {
     pub unfiltered_runs: u64,
     /// The size of the hash indexes that are not in memory.
     pub index_bytes_on_disk: u64,
+    /// The memory that its tables take.
+    pub memory_bytes: u64,
     /// How often it has read a table since the node started, from the page cache or the disk.
     pub read_calls: u64,
 }

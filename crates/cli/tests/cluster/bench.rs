@@ -49,7 +49,8 @@ fn a_history_that_outgrows_memory_shows_in_the_report() {
     let figure = |shard: usize, name: &str| full["stores"][shard][name].as_u64().unwrap();
     assert!(figure(0, "keys") < 100_000 && figure(1, "keys") > 1_400_000, "{}", full["stores"]);
     assert!(figure(1, "runs") > 0 && figure(1, "index_bytes_on_disk") > 0, "{}", full["stores"]);
-    assert!(full["read_calls_per_booking"].as_f64() > empty["read_calls_per_booking"].as_f64());
+    assert!((1..8 << 20).contains(&figure(1, "memory_bytes")), "{}", full["stores"]);
+    assert!(full["read_calls_per_booking"].as_f64() > Some(0.0));
     assert!(cluster.metric("s1a", "skein_store_read_calls_total", |_| true) >= figure(1, "read_calls"));
     assert_eq!(full["minutes"][0], full["waits"]);
 }

@@ -256,7 +256,7 @@ fn gauges(
     ]
 }
 
-fn store_gauges(store: &StoreStatus) -> [Sample; 4] {
+fn store_gauges(store: &StoreStatus) -> [Sample; 5] {
     [
         ("skein_store_keys", "Keys in the store's tables, with their former versions.", store.keys),
         ("skein_store_runs", "The sorted runs that those are in.", store.runs),
@@ -270,6 +270,7 @@ fn store_gauges(store: &StoreStatus) -> [Sample; 4] {
             "The size of the hash indexes that are not in memory.",
             store.index_bytes_on_disk,
         ),
+        ("skein_store_memory_bytes", "The memory that the store's tables take.", store.memory_bytes),
     ]
 }
 

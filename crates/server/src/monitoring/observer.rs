@@ -105,9 +105,9 @@ impl Observer {
 
     /// `None` until the store has been opened.
     pub fn store_status(&self) -> Option<StoreStatus> {
-        let Census { keys, runs, unfiltered_runs, index_bytes_on_disk, read_calls } =
+        let Census { keys, runs, unfiltered_runs, index_bytes_on_disk, memory_bytes, read_calls } =
             self.store.get()?.census();
-        Some(StoreStatus { keys, runs, unfiltered_runs, index_bytes_on_disk, read_calls })
+        Some(StoreStatus { keys, runs, unfiltered_runs, index_bytes_on_disk, memory_bytes, read_calls })
     }
 
     /// The node's current status.

@@ -1,11 +1,13 @@
 //! Counts that tell what a lookup costs.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use skein_data::Space;
 
 use super::encoding::SECTIONS;
 use super::reader::Reader;
+use super::table::{Residence, Table};
 
 /// The shape of a store's tables.
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,6 +20,8 @@ pub struct Census {
     pub unfiltered_runs: u64,
     /// The size of all hash indexes that are not in memory.
     pub index_bytes_on_disk: u64,
+    /// The memory that tables take.
+    pub memory_bytes: u64,
     /// How often a table's file has been read since the store was opened, for whatever purpose.
     pub read_calls: u64,
 }
@@ -28,11 +32,14 @@ impl Reader {
         let manifest = self.store.versions.manifest();
         let of_keys = SECTIONS.into_iter().filter(|section| section.space == Space::Data);
         let runs = of_keys.flat_map(|section| manifest.runs(section));
+        let index_on_disk =
+            |table: &Arc<Table>| table.bytes_at(Residence::Index) - table.bytes_at(table.residence());
         Census {
             keys: runs.clone().flat_map(|run| &run.tables).map(|table| u64::from(table.metadata.rows)).sum(),
             runs: runs.clone().count() as u64,
             unfiltered_runs: runs.filter(|run| run.member().is_none()).count() as u64,
-            index_bytes_on_disk: manifest.tables().map(|table| table.index_bytes_on_disk()).sum(),
+            index_bytes_on_disk: manifest.tables().map(index_on_disk).sum(),
+            memory_bytes: self.store.file_manager.budget.used_bytes(),
             read_calls: self.store.file_manager.read_calls.load(Relaxed),
         }
     }

@@ -414,6 +414,6 @@ impl Manifest {
                 Err(error) => return Err(error),
             }
         }
-        Ok(Err(Absence { took_reads: !tables.iter().all(|table| table.has_hash_index()) }))
+        Ok(Err(Absence { took_reads: !tables.iter().all(|table| table.knows_its_keys()) }))
     }
 }

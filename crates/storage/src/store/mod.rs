@@ -128,9 +128,9 @@ pub(crate) fn open(
         dirty_bytes: 0,
         dirty_since: Instant::now(),
     };
-    let loader = thread::Builder::new().name("store-load".into()).spawn({
+    let loader = thread::Builder::new().name("store-memory".into()).spawn({
         let store = store.clone();
-        move || store.load_indexes(&opened)
+        move || store.manage_memory(opened)
     });
     writer.threads.push(loader.at(folder)?);
     Ok((Reader { store }, writer, checkpoint))

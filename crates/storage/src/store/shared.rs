@@ -1,14 +1,19 @@
 //! The state that the store's readers, its writer and its background threads share.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use skein_data::{Database, Space};
+use skein_env::time::{Duration, Instant};
 
 use super::manifest::Manifest;
 use super::memtable::Memtable;
 use super::table::FileManager;
 use super::version_set::VersionSet;
+
+const SHARE_OUT_EVERY: Duration = Duration::from_millis(if cfg!(test) { 10 } else { 1_000 });
+const LOAD_FOR: Duration = Duration::from_secs(1);
 
 /// What the readers, the writer and the background threads share.
 pub(super) struct Store {
@@ -28,14 +33,28 @@ pub(super) struct Store {
 }
 
 impl Store {
-    /// Loads hash indexes and filters in the background. Until then lookups check every run and read indexes from the
-    /// files, so start-up time does not grow with the data.
-    pub fn load_indexes(&self, manifest: &Manifest) {
-        let mut tables: Vec<_> = manifest.tables().collect();
-        // Every lookup visits every run, so a byte saves the most reads in a small table.
-        tables.sort_by_key(|table| table.bytes());
-        tables.into_iter().take_while(|_| !self.versions.stopped()).for_each(|table| table.load_hash_index());
-        manifest.load_filters(|| !self.versions.stopped());
+    /// Rebuilds the shared filters of the manifest that was `opened`, and shares out the tables' memory until the store stops.
+    pub fn manage_memory(&self, opened: Arc<Manifest>) {
+        let due = Cell::new(Instant::now());
+        let goes_on = || {
+            if due.get() <= Instant::now() {
+                self.share_out_memory();
+                due.set(Instant::now() + SHARE_OUT_EVERY);
+            }
+            !self.versions.stopped()
+        };
+        opened.load_filters(goes_on);
+        drop(opened);
+        while goes_on() {
+            self.versions.pause(due.get().duration_since(Instant::now()));
+        }
+    }
+
+    /// It loads for a limited time, since lookups may show meanwhile that other tables are more urgent.
+    fn share_out_memory(&self) {
+        let began = Instant::now();
+        let goes_on = |_: &_| began.elapsed() < LOAD_FOR && !self.versions.stopped();
+        self.file_manager.budget.plan().into_iter().take_while(goes_on).for_each(|grant| grant.carry_out());
     }
 
     /// Call it while the memtable is empty.

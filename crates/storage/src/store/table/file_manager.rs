@@ -12,6 +12,7 @@ use skein_env::sync::ProcessCounter;
 use skein_env::thread::{self, JoinHandle};
 use skein_env::{fs, mpsc};
 
+use super::budget::Budget;
 use super::spares::{ObsoleteFile, Spares};
 use crate::error::{At, Error};
 use crate::folder::OwnFolder;
@@ -36,9 +37,7 @@ pub(in crate::store) struct FileManager {
     pub filter_bytes: u64,
     /// How often any table has been read.
     pub read_calls: AtomicU64,
-    /// What the hash indexes take, and may take.
-    reserved_bytes: AtomicU64,
-    memory_bytes: u64,
+    pub budget: Budget,
     spares: Arc<Spares>,
     /// Removing a file can take long, and the last handle may be the event loop's. The queue is bounded by
     /// the number of files.
@@ -77,8 +76,7 @@ impl FileManager {
             rate_limiter: RateLimiter::new(),
             filter_bytes,
             read_calls: 0.into(),
-            reserved_bytes: 0.into(),
-            memory_bytes,
+            budget: Budget::new(memory_bytes),
             spares,
             obsolete_files,
             _cleaner: Cleaner(Some(cleaner)),
@@ -115,14 +113,7 @@ impl FileManager {
 
     fn file(self: &Arc<Self>, number: u64, listed: bool) -> TableFile {
         let (file_manager, path) = (self.clone(), self.spares.path(number));
-        TableFile {
-            file_manager,
-            number,
-            path,
-            listed: listed.into(),
-            reusable: false.into(),
-            reserved_bytes: 0,
-        }
+        TableFile { file_manager, number, path, listed: listed.into(), reusable: false.into() }
     }
 }
 
@@ -135,7 +126,6 @@ pub(in crate::store) struct TableFile {
     /// Whether this store has saved a manifest that lists it. No other file is kept as a spare: an orphan may yet be
     /// removed by a handle that has outlived its store, and what a failure left may be what filled the disk.
     reusable: AtomicBool,
-    reserved_bytes: u64,
 }
 
 impl TableFile {
@@ -143,27 +133,10 @@ impl TableFile {
         self.listed.store(listed, Relaxed);
         self.reusable.fetch_or(listed, Relaxed);
     }
-
-    /// Asks for memory in which to hold the table's hash index. Every lookup visits every run, so a byte saves
-    /// the most reads in a small run, and a quarter of the budget is kept for those.
-    pub(super) fn reserve(&mut self, bytes: u64, in_large_run: bool) -> bool {
-        let limit = if in_large_run {
-            self.file_manager.memory_bytes / 4 * 3
-        } else {
-            self.file_manager.memory_bytes
-        };
-        let within_limit = |reserved: u64| Some(reserved + bytes).filter(|&sum| sum <= limit);
-        let granted = self.file_manager.reserved_bytes.fetch_update(Relaxed, Relaxed, within_limit).is_ok();
-        if granted {
-            self.reserved_bytes += bytes;
-        }
-        granted
-    }
 }
 
 impl Drop for TableFile {
     fn drop(&mut self) {
-        self.file_manager.reserved_bytes.fetch_sub(self.reserved_bytes, Relaxed);
         if !self.listed.load(Relaxed) {
             drop(
                 self.file_manager

@@ -10,6 +10,7 @@
 //! dozens between them. Here one cache line of the [`hash_index`] says whether the table has the key, and in
 //! which block; and one small read fetches that block, from the operating system's cache if it is there.
 
+mod budget;
 mod builder;
 mod cursor;
 mod damage;
@@ -17,14 +18,16 @@ mod file_manager;
 mod footer;
 mod hash_index;
 mod parity;
+mod resident;
 mod scan;
 mod spares;
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 
+use arc_swap::ArcSwap;
 use serde::{Deserialize, Serialize};
 use skein_data::limits::CHEAP_COST_BYTES;
 use skein_env::fs::File;
@@ -38,6 +41,8 @@ pub(super) use self::file_manager::{FileManager, TableFile, fresh_number};
 pub(super) use self::footer::label_of;
 pub use self::footer::parity_counterpart;
 use self::hash_index::{BUCKET_BYTES, Bucket};
+pub(super) use self::resident::Residence;
+use self::resident::{Demand, Resident};
 pub use self::scan::Direction;
 pub(super) use self::scan::OwnedRow;
 use super::burst::Burst;
@@ -56,6 +61,7 @@ pub(super) struct TableMetadata {
     pub first: SortKey,
     pub last: SortKey,
     pub rows: u32,
+    /// Release 0.3.0 grants memory by it.
     is_in_large_run: bool,
     blocks: u32,
     buckets: u32,
@@ -119,9 +125,8 @@ impl From<Error> for LookupError {
 
 /// An open table.
 pub(super) struct Table {
-    /// The hash index. Until it is loaded, or if the memory budget had no room for it, it is read from the file.
-    buckets: OnceLock<Box<[Bucket]>>,
-    has_room_for_hash_index: bool,
+    resident: ArcSwap<Resident>,
+    demand: Demand,
     health: Health,
     /// Where each block ends.
     ends: Box<[u32]>,
@@ -132,26 +137,30 @@ pub(super) struct Table {
 }
 
 impl Table {
-    pub fn open(mut file: TableFile, metadata: TableMetadata) -> Result<Arc<Self>, Error> {
-        let path = &file.path;
-        let handle = files::open_for_random_reads(path)?;
+    /// Opens a table with nothing in memory, until the [`budget`] grants it some.
+    pub fn open(file: TableFile, metadata: TableMetadata) -> Result<Arc<Self>, Error> {
+        Self::open_with(file, metadata, |_| ())
+    }
+
+    fn open_with(
+        file: TableFile,
+        metadata: TableMetadata,
+        settle: impl FnOnce(&Self),
+    ) -> Result<Arc<Self>, Error> {
+        let handle = files::open_for_random_reads(&file.path)?;
         let ends = footer::read_ends(&handle, &file, &metadata)?;
-        Ok(Arc::new(Self {
-            buckets: OnceLock::new(),
-            has_room_for_hash_index: file
-                .reserve(u64::from(metadata.buckets) * BUCKET_BYTES as u64, metadata.is_in_large_run),
-            health: Health::new(),
-            ends,
-            metadata,
-            handle,
-            file,
-        }))
+        let (resident, demand) = Default::default();
+        let table = Arc::new(Self { resident, demand, health: Health::new(), ends, metadata, handle, file });
+        settle(&table);
+        table.file.file_manager.budget.enrol(&table);
+        Ok(table)
     }
 
     /// Opens a table that has just been written. It is not part of the store yet, so if it cannot be read back the disk
     /// has failed, but nothing is damaged, and a rebuild would only fail in the same way.
     pub fn open_new(file: TableFile, metadata: TableMetadata) -> Result<Arc<Self>, Error> {
-        Self::open(file, metadata).inspect(|table| table.load_hash_index()).map_err(|error| match error {
+        let settle = |table: &Self| _ = Residence::STEPS.into_iter().rev().any(|most| table.settle_at(most));
+        Self::open_with(file, metadata, settle).map_err(|error| match error {
             Error::Corrupt { path, what } | Error::Foreign { path, what } => Error::Io {
                 path,
                 source: std::io::Error::other(format!("it has just been written, but {what}")),
@@ -160,27 +169,9 @@ impl Table {
         })
     }
 
-    /// Brings the hash index into memory, if there is room. A failure leaves the table marked as damaged.
-    pub fn load_hash_index(&self) {
-        if self.has_room_for_hash_index
-            && self.buckets.get().is_none()
-            && let Ok(buckets) = self.read_buckets()
-        {
-            drop(self.buckets.set(buckets));
-        }
-    }
-
-    /// Whether the hash index is in memory.
-    pub fn has_hash_index(&self) -> bool {
-        self.buckets.get().is_some()
-    }
-
-    pub fn index_bytes_on_disk(&self) -> u64 {
-        if self.has_hash_index() { 0 } else { u64::from(self.metadata.buckets) * BUCKET_BYTES as u64 }
-    }
-
-    fn buckets(&self) -> &[Bucket] {
-        self.buckets.get().map_or(&[], |buckets| buckets)
+    /// Whether it can rule out most keys without a read.
+    pub fn knows_its_keys(&self) -> bool {
+        self.residence() > Residence::OnDisk
     }
 
     /// The size of its blocks and its hash index. The padded footer would make small tables look like garbage to compactions.
@@ -206,10 +197,11 @@ impl Table {
     /// next, which with a dozen tables to check would be two misses in a row.
     #[inline]
     pub fn prefetch(&self, hash: u64, burst: &mut Burst) {
-        if let Some(last) = self.buckets().len().checked_sub(1) {
+        let buckets = &self.resident.load().buckets;
+        if let Some(last) = buckets.len().checked_sub(1) {
             let home = hash_index::home(hash, self.metadata.buckets) as usize;
-            burst.add(self.buckets(), home);
-            burst.add(self.buckets(), last.min(home + 1));
+            burst.add(buckets, home);
+            burst.add(buckets, last.min(home + 1));
         }
     }
 
@@ -221,9 +213,11 @@ impl Table {
         mode: ReadMode,
         read: &mut impl FnMut(&[u8]) -> T,
     ) -> Result<Option<T>, LookupError> {
+        self.demand.count_probe(hash);
+        let resident = self.resident.load();
         for number in hash_index::path(hash, self.metadata.buckets) {
             let fetched;
-            let bucket = match self.buckets().get(number as usize) {
+            let bucket = match resident.buckets.get(number as usize) {
                 Some(bucket) => bucket,
                 None => {
                     fetched = self.fetch_bucket(number, mode)?;

@@ -18,6 +18,7 @@ use super::*;
 mod filters;
 mod formats;
 mod in_order;
+mod memory;
 mod parity;
 mod ranges;
 mod repair;
