@@ -101,6 +101,7 @@ def simulations() -> list[Step]:
         "sessions": "--sessions --seeds 100..300",
         "outages": "--sessions --seeds 1000000012..1000000100",
         "waiting": "--sessions --seeds 2000000040..2000000100",
+        "sales": "--sessions --seeds 3000000012..3000000100",
         "queues": "--queues --seeds 60..200",
     }
     for modes in ["moves", "resize", "lifetimes", "lifetimes-moves", "lifetimes-resize"]:

@@ -205,6 +205,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Parsing requests: a crate, or our own](resp-parser.md)
 - [Pipelined commands](pipelined-commands.md)
 - [Pipelined blocks, and long pipelines](pipelined-blocks.md)
+- [Scripts in batches](script-batches.md)
 - [Pipelines: only the proposer withdraws](withdrawals.md)
 - [Two promises in place of two partial cures](promises-instead-of-cures.md): when a TTL starts, and trimmed stream entries
 - [Ranges, bits and floats](strings-and-floats.md)

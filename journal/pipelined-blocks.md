@@ -71,4 +71,4 @@ I had estimated 2.5 s for a window of 4,096, and was wrong, so it is 8,192. **Th
 ## What is still slow
 
 A block with a script takes a round of its own. Its steps come from a run on guessed data, so in a batch every member would first be stale. Fetching for all
-members at once is possible, and not built.
+members at once was [built later](script-batches.md).

@@ -86,6 +86,16 @@ impl Verdict {
         by_member
     }
 
+    /// The records that it brings if its part, or a member of that, is stale.
+    #[inline]
+    pub fn staleness(&self) -> Option<&Snapshot> {
+        match self {
+            Self::Stale(snapshot) => Some(snapshot),
+            Self::Batch(batch) => batch.members.last()?.verdict.staleness(),
+            _ => None,
+        }
+    }
+
     /// Whether the steps of a transaction with these verdicts take effect. They do not if its token repeats a commit.
     pub fn are_applied(verdicts: &[Self]) -> bool {
         verdicts.iter().all(|verdict| matches!(verdict, Self::Yes(_)))
@@ -158,6 +168,20 @@ impl Answer {
         }
     }
 
+    /// A batch whose first member is stale is stale as a whole. The records for a later member may show writes that were never made.
+    fn of_batch(verdicts: &[Verdict]) -> Self {
+        let answers: Box<[_]> = Verdict::by_member(verdicts).iter().map(|shards| Self::of(shards)).collect();
+        let of_first = |verdict: &Verdict| match verdict {
+            Verdict::Batch(batch) => {
+                batch.members.first().filter(|it| it.index == 0)?.verdict.staleness().cloned()
+            }
+            _ => None,
+        };
+        let snapshots: Box<[_]> =
+            verdicts.iter().filter(|_| answers.is_empty()).filter_map(of_first).collect();
+        if snapshots.is_empty() { Self::Batch(answers) } else { Self::Stale(snapshots) }
+    }
+
     fn combine(verdicts: &[Verdict]) -> Self {
         let (mut outputs, mut due, mut has_sizes_only) = (Vec::new(), Vec::new(), false);
         let (mut rejection, mut guesses) = (None, Vec::new());
@@ -187,7 +211,7 @@ impl Answer {
             return Self::Postponed(Box::new(RetryReason::Due(due)));
         }
         if is_batch {
-            return Self::Batch(Verdict::by_member(verdicts).iter().map(|shards| Self::of(shards)).collect());
+            return Self::of_batch(verdicts);
         }
         if !guesses.is_empty() {
             return Self::Postponed(Box::new(RetryReason::Guesses(guesses)));

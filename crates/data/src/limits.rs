@@ -23,6 +23,8 @@ pub const ELEMENT_OVERHEAD_BYTES: usize = 32;
 pub const MAX_COST_BYTES: u64 = 32 << 20;
 /// A shard runs no further member of a batch once the earlier ones have cost this much.
 pub const MAX_BATCH_COST_BYTES: u64 = 2 << 20;
+/// The most members of a batch that has scripts.
+pub const MAX_RUNS_IN_BATCH: usize = 256;
 /// What reading or writing a record costs besides its key and its value.
 pub const RECORD_COST_BYTES: u64 = 256;
 /// Work up to this cost is cheap enough to do on any thread at any time, and a record up to this size is *small*.

@@ -10,9 +10,34 @@ pub(super) fn failure(position: u32, cause: Cause) -> Answer {
     Answer::ScriptFailed(Box::new(ScriptFailure { position, cause }))
 }
 
+/// What `program` gets if an attempt of it has this final answer.
+pub(super) fn answer_to(program: &Transaction, answer: Answer) -> Answer {
+    match answer {
+        _ if program.is_batch() => answers_to_members(program, answer),
+        _ if is_of_plain_steps(&answer, program) => answer,
+        _ => in_programs_terms(answer),
+    }
+}
+
+fn answers_to_members(batch: &Transaction, answer: Answer) -> Answer {
+    let own = |(member, answer): (Transaction, _)| match member.scripts().next() {
+        Some(_) => answer_to(&member, answer),
+        None => answer,
+    };
+    match answer {
+        Answer::Batch(answers) => Answer::Batch(batch.members().zip(answers).map(own).collect()),
+        Answer::Partial(mut partial) => {
+            partial.whole = answers_to_members(batch, partial.whole);
+            Answer::Partial(partial)
+        }
+        // An operator has skipped a fetch, which is no member's answer.
+        _ => Answer::Batch(Box::default()),
+    }
+}
+
 /// Whether a token has saved `answer` while `MSETNX` was no procedure, as in version 0.1.0. Its positions are then the request's own.
 /// In a run, only the calls of a Lua script have positions like those.
-pub(super) fn is_of_plain_steps(answer: &Answer, program: &Transaction) -> bool {
+fn is_of_plain_steps(answer: &Answer, program: &Transaction) -> bool {
     let is_plain = |position: u32| (1..MAX_STEPS as u32).contains(&position);
     program.scripts().all(|eval| eval.is_procedure)
         && program.scripts().any(|eval| eval.source.as_deref() == Some(b"msetnx"))

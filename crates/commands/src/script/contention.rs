@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use skein_data::script::{Turn, put_endings_at, seen_keys};
+use skein_data::script::{Turn, give_endings_to_decider, seen_keys};
 use skein_data::{Cost, Key, SlotMap, Step, Transaction, Write};
 
 use super::Execution;
@@ -249,7 +249,7 @@ impl Execution {
             return None;
         }
         let records = self.contention.records_of(elsewhere, MAX_DECIDED_BYTES, &self.read_cache, host)?;
-        put_endings_at(&key, &mut run.steps);
+        give_endings_to_decider(&key, slots, &mut run.steps);
         Some(records)
     }
 }

@@ -47,6 +47,11 @@ impl Counts {
         Self { known, excerpts, lacking: BTreeSet::new(), lacking_at: None, budget_bytes }
     }
 
+    /// Whether the run has asked nothing.
+    pub fn is_empty(&self) -> bool {
+        self.known.is_empty() && self.lacking.is_empty()
+    }
+
     /// Whether the run's first guess was a count.
     pub fn is_first_guess(&self) -> bool {
         !self.lacking.is_empty() && self.lacking_at.is_some()

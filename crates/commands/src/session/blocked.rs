@@ -8,12 +8,14 @@
 //!
 //! A pop takes from the first key at which it has seen something, on condition that those before it are still
 //! missing. Unlike a procedure, that does not depend on which element comes out, so the workers of a busy queue do not fail each other.
+//!
+//! If the same pop follows it in its pipeline, it also counts the key's elements, and takes for as many of those pops as they suffice for.
 
 use std::collections::BTreeSet;
 
 use skein_data::{
-    Answer, AwaitedKey, CollectionOp, Condition, Key, Op, Output, Rejection, Step, StepError, StreamId,
-    StreamOp, Transaction, ValueType, Want,
+    Answer, AwaitedKey, CollectionOp, Condition, Key, ListOp, Op, Output, Rejection, SortedSetOp, Span, Step,
+    StepError, StreamId, StreamOp, Transaction, ValueType, Want,
 };
 
 use super::{Request, group_look};
@@ -48,11 +50,20 @@ pub(super) struct Blocked {
     pub size_bytes: usize,
     pub has_waited: bool,
     pub outlasts_refusals: bool,
+    /// How many commands right behind it are [the same](Self::is_like). Its pipeline says so before each request.
+    pub alike: usize,
+    /// For how many commands its next take is.
+    takers: usize,
+    /// A take for so many has failed, perhaps only for its size.
+    pub failed_takers: usize,
+    /// Once it has its own answer, those of the commands behind it.
+    pub further_answers: Vec<Answer>,
 }
 
 #[derive(Clone, Copy)]
 enum Next {
     Look,
+    Count(usize),
     /// A pop takes from the key with this index.
     Take(usize),
     Wait,
@@ -74,6 +85,19 @@ fn popped_type(pop: &Op) -> ValueType {
     match pop {
         Op::Collection(op) if matches!(**op, CollectionOp::List(_)) => ValueType::List,
         _ => ValueType::SortedSet,
+    }
+}
+
+/// The read that counts a key's elements, and how many of them `pop` takes.
+fn counting(pop: &Op) -> (Op, u64) {
+    match pop {
+        Op::Collection(op) if let CollectionOp::List(ListOp::Pop(_, each)) = **op => {
+            (ListOp::Length.into(), each)
+        }
+        Op::Collection(op) if let CollectionOp::SortedSet(SortedSetOp::Pop(_, each)) = **op => {
+            (SortedSetOp::Count(Span::Indexes(0, -1)).into(), each)
+        }
+        _ => unreachable!("no other pop blocks"),
     }
 }
 
@@ -117,7 +141,18 @@ impl Blocked {
             pause_us: 0,
             has_waited: false,
             outlasts_refusals: true,
+            alike: 0,
+            takers: 1,
+            failed_takers: 0,
+            further_answers: Vec::new(),
         })
+    }
+
+    /// Whether both are pops that take the same from the same keys. Their timeouts may differ.
+    pub fn is_like(&self, other: &Plan) -> bool {
+        let (Goal::Pop { keys, pop, .. }, Some(waiting)) = (&self.goal, &other.waiting) else { return false };
+        matches!(&waiting.goal, Goal::Pop { keys: others, pop: same, .. } if keys == others && pop == same)
+            && self.look.steps[0].key.database == other.database
     }
 
     /// Must not be called while an attempt is in flight, since that may yet take something.
@@ -130,15 +165,18 @@ impl Blocked {
             }
         }
         let (keys, until_us) = match (self.next, &self.goal) {
+            (Next::Count(at), Goal::Pop { pop, .. }) => {
+                let count = (self.look.steps[at].key.clone(), counting(pop).0);
+                return Ok(Request::Run(transaction([count].into_iter()).into()));
+            }
             (Next::Take(at), Goal::Pop { pop, .. }) => {
                 let as_seen =
                     |at| if self.mistyped.contains(&at) { Condition::Exists } else { Condition::Absent };
                 let guards = (0..at).map(|at| (self.look.steps[at].key.clone(), Op::Guard(as_seen(at))));
-                return Ok(Request::Run(
-                    transaction(guards.chain([(self.look.steps[at].key.clone(), pop.clone())])).into(),
-                ));
+                let pops = std::iter::repeat_n((self.look.steps[at].key.clone(), pop.clone()), self.takers);
+                return Ok(Request::Run(transaction(guards.chain(pops)).into()));
             }
-            (Next::Take(_), _) => return Ok(Request::Run(self.take.clone().into())),
+            (Next::Count(_) | Next::Take(_), _) => return Ok(Request::Run(self.take.clone().into())),
             (Next::Look, _) => {
                 let mut look = self.look.clone();
                 if let Goal::Read { after, .. } = &self.goal {
@@ -210,7 +248,7 @@ impl Blocked {
 
     /// Takes the end of an attempt, and returns the command's own answer once it has one.
     pub fn on_answer(&mut self, answer: &Result<Answer, Error>) -> Option<Result<Answer, Error>> {
-        let pause_us = std::mem::take(&mut self.pause_us);
+        let (pause_us, takers) = (std::mem::take(&mut self.pause_us), std::mem::replace(&mut self.takers, 1));
         self.next = match (answer, self.next, &self.goal) {
             (Err(refusal @ Error::Refused(_)), ..) if self.outlasts_refusals && self.knows_its_start() => {
                 (self.refusal, self.pause_us) =
@@ -218,6 +256,17 @@ impl Blocked {
                 Next::Pause
             }
             (Ok(Answer::Rejected(Rejection::Conflict)), ..) => Next::Look,
+            (Ok(Answer::Committed(outputs)), Next::Count(at), Goal::Pop { pop, .. })
+                if let [(_, Output::Integer(elements @ 1..))] = outputs[..] =>
+            {
+                self.takers = (elements as u64).div_ceil(counting(pop).1).min(1 + self.alike as u64) as usize;
+                Next::Take(at)
+            }
+            (Ok(_), Next::Count(_), _) => Next::Look,
+            (Err(_) | Ok(Answer::Rejected(_)), ..) if takers > 1 => {
+                self.failed_takers = takers;
+                Next::Look
+            }
             (_, _, Goal::Pop { .. }) if self.newly_mistyped(answer).is_some() => Next::Look,
             (_, _, Goal::Read { after, .. }) if self.newly_mistyped(answer).is_some() => {
                 self.mistyped.extend(self.newly_mistyped(answer).map(|position| position % after.len()));
@@ -226,8 +275,12 @@ impl Blocked {
             (Ok(found @ Answer::Committed(outputs)), Next::Take(at), Goal::Pop { keys, output, .. })
                 if has_items(found) =>
             {
-                let (_, popped) = outputs.last().expect("it has items");
-                return Some(Ok(Answer::Committed(vec![(0, output(keys[at].clone(), popped.clone()))])));
+                let popped = outputs.iter().map(|(_, popped)| popped).filter(|it| !it.items().is_empty());
+                let mut answers =
+                    popped.map(|it| Answer::Committed(vec![(0, output(keys[at].clone(), it.clone()))]));
+                let own = answers.next().expect("it has items");
+                self.further_answers = answers.collect();
+                return Some(Ok(own));
             }
             // The later keys may have elements.
             (Ok(Answer::Committed(_)), Next::Take(at), Goal::Pop { keys, .. }) if at + 1 < keys.len() => {
@@ -238,7 +291,13 @@ impl Blocked {
                     Some(at) => {
                         self.mistyped =
                             (0..at).filter(|&at| matches!(outputs[at].1, Output::Type(_))).collect();
-                        Next::Take(at)
+                        // A key of another type has nothing to count, and a take gives the error.
+                        let is_shared =
+                            |pop| self.alike > 0 && outputs[at].1 == Output::Type(popped_type(pop));
+                        match &self.goal {
+                            Goal::Pop { pop, .. } if is_shared(pop) => Next::Count(at),
+                            _ => Next::Take(at),
+                        }
                     }
                     None => {
                         self.has_found_nothing = true;

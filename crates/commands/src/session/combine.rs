@@ -4,12 +4,13 @@
 //!
 //! - **Merging** concatenates their steps. It costs the shards nothing extra, but the result commits or fails as a whole. So
 //!   it is for units without conditions and tokens, which can only be rejected by an error, and seldom are.
-//! - A [**batch**](Transaction::batch) keeps them apart, and each gets its own answer. It is used as soon as one unit needs that.
+//! - A [**batch**](Transaction::batch) keeps them apart, and each gets its own answer. It is used as soon as one unit needs that,
+//!   and for scripts that are in blocks or beside other commands.
 
 use std::collections::BTreeMap;
 
-use skein_data::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{CollectionOp, Keep, Key, NewId, Op, Step, StreamId, StreamOp, Transaction};
+use skein_data::limits::{MAX_RUNS_IN_BATCH, MAX_STEPS, MAX_TRANSACTION_BYTES};
+use skein_data::{CollectionOp, Keep, Key, Level, NewId, Op, Step, StreamId, StreamOp, Transaction};
 
 use crate::interpreter::Work;
 use crate::limits::{MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
@@ -34,6 +35,10 @@ struct Traits {
     needs_merge: bool,
     /// It has a step that the session must run before a shard can.
     is_script: bool,
+    /// Its node does not have that script.
+    lacks_source: bool,
+    /// It is anything but a script by itself.
+    is_other: bool,
     writes: bool,
     is_watch: bool,
     adds_entries: bool,
@@ -53,10 +58,18 @@ impl Traits {
             traits.needs_batch |= matches!(op, Op::Guard(_) | Op::Require(_));
             traits.needs_merge |= op.flushes();
             traits.is_script |= matches!(op, Op::Eval(_));
+            traits.lacks_source |= matches!(op, Op::Eval(eval) if eval.source.is_none());
             traits.writes |= op.writes();
             traits.adds_entries |= adds_entry(op);
         }
+        traits.is_other = traits.is_block || !traits.is_script;
         traits
+    }
+
+    /// Only a batch can have these together. A plain command is never stale, and must not wait while a later script is retried. And a
+    /// block's script has its own positions.
+    fn mixes_scripts(self) -> bool {
+        self.is_script && self.is_other
     }
 
     fn union(self, other: Self) -> Self {
@@ -65,6 +78,8 @@ impl Traits {
             needs_batch: self.needs_batch || other.needs_batch,
             needs_merge: self.needs_merge || other.needs_merge,
             is_script: self.is_script || other.is_script,
+            lacks_source: self.lacks_source || other.lacks_source,
+            is_other: self.is_other || other.is_other,
             writes: self.writes || other.writes,
             is_watch: self.is_watch || other.is_watch,
             adds_entries: self.adds_entries || other.adds_entries,
@@ -94,13 +109,14 @@ pub(super) struct Combination<'a> {
     offered: usize,
     entries: usize,
     has_watches: bool,
+    batches_scripts: bool,
     clocks: FewClocks<'a>,
     host: &'a dyn NodeInfo,
 }
 
 impl<'a> Combination<'a> {
     /// `has_watches` says that the next block needs guards, which it gets only once it is at the front.
-    pub fn new(max_units: usize, has_watches: bool, host: &'a dyn NodeInfo) -> Self {
+    pub fn new(max_units: usize, has_watches: bool, may_batch_scripts: bool, host: &'a dyn NodeInfo) -> Self {
         let (plans, traits) = Default::default();
         let clocks = FewClocks::new(host.slot_map());
         Self {
@@ -113,6 +129,7 @@ impl<'a> Combination<'a> {
             offered: 0,
             entries: 0,
             has_watches,
+            batches_scripts: may_batch_scripts && host.level() >= Level::DATABASES,
             clocks,
             host,
         }
@@ -135,6 +152,11 @@ impl<'a> Combination<'a> {
             (_, None) => step.op.flushes(),
         };
         self.traits.adds_entries && plan.steps().iter().any(|step| removes(step) || replaces(step))
+    }
+
+    /// Goes past the next entry of the pipeline, which is answered after the transaction.
+    pub fn pass(&mut self) {
+        self.offered += 1;
     }
 
     /// Takes the next entry of the pipeline, or returns false if the transaction must end before it.
@@ -181,9 +203,8 @@ impl<'a> Combination<'a> {
 
     fn allows(&self, unit: Traits) -> bool {
         let (earlier, all) = (self.traits, self.traits.union(unit));
-        // A plain command is never stale, and must not be retried with a script. A block's script has its own positions.
         let mixes_scripts =
-            all.is_script && (all.is_block || (self.units() > 0 && unit.is_script != earlier.is_script));
+            all.mixes_scripts() && (!self.batches_scripts || all.needs_merge || all.lacks_source);
         // Versions are read from before the transaction, and would miss its own writes.
         let watches_too_early = unit.is_watch && earlier.writes;
         let lacks_guards = unit.is_block && (self.has_watches || earlier.is_watch);
@@ -191,9 +212,13 @@ impl<'a> Combination<'a> {
     }
 
     fn has_room(&self, all: Traits) -> bool {
-        let max_units = if all.is_script { self.max_units.min(MAX_MERGED_SCRIPTS) } else { self.max_units };
+        let max_units = self.max_units.min(match all.is_script {
+            true if all.mixes_scripts() => MAX_RUNS_IN_BATCH,
+            true => MAX_MERGED_SCRIPTS,
+            false => usize::MAX,
+        });
         // A few large values may share a round, which bulk loads need. Otherwise a large transaction only delays others.
-        let is_short = self.units() < MAX_MERGED_COMMANDS && !all.is_block;
+        let is_short = self.units() < MAX_MERGED_COMMANDS && !all.is_block && !all.mixes_scripts();
         let max_bytes = if is_short { MAX_TRANSACTION_BYTES } else { MAX_COMBINED_BYTES };
         self.units() < max_units && self.steps <= MAX_STEPS && self.payload_bytes <= max_bytes
     }
@@ -204,8 +229,11 @@ impl<'a> Combination<'a> {
             return None;
         }
         let members = self.plans.iter().map(|plan| &plan.transaction);
-        let transaction =
-            if self.traits.needs_batch { Transaction::batch(members) } else { merge(members, self.steps) };
+        let transaction = if self.traits.needs_batch || self.traits.mixes_scripts() {
+            Transaction::batch(members)
+        } else {
+            merge(members, self.steps)
+        };
         Some(Combined { entries: self.entries, transaction })
     }
 }

@@ -3,6 +3,7 @@
 mod blocked;
 mod combine;
 mod counting;
+mod entry;
 mod group_look;
 mod overdue;
 mod pace;
@@ -24,10 +25,10 @@ mod witnessed;
 
 use std::fmt::Display;
 
-use skein_data::{Answer, AwaitedKey, Map, Output, ShardId};
+use skein_data::{Answer, AwaitedKey, Map, ShardId};
 
 use self::counting::Counting;
-use self::pages::Pages;
+use self::pages::{Pages, is_page};
 pub use self::patience::Patience;
 use self::pipeline::Pipeline;
 pub use self::scripts::SlowScript;
@@ -587,10 +588,6 @@ impl Session {
         );
         Some((id, request))
     }
-}
-
-fn is_page(answer: &Result<Answer, Error>) -> bool {
-    matches!(answer, Ok(Answer::Committed(outputs)) if matches!(outputs[..], [(_, Output::Walked(_))]))
 }
 
 fn shrink_if_sparse<T>(requests: &mut Map<RequestId, T>) {

@@ -34,3 +34,7 @@ impl Pages {
         self.to_request.pop_front().map(|(id, walk)| (id, Request::Run(walk.request().into())))
     }
 }
+
+pub(super) fn is_page(answer: &Result<Answer, Error>) -> bool {
+    matches!(answer, Ok(Answer::Committed(outputs)) if matches!(outputs[..], [(_, Output::Walked(_))]))
+}

@@ -12,10 +12,11 @@ use skein_data::{Answer, Rejection, Warm};
 use super::Request;
 use super::blocked::{Blocked, Unanswered};
 use super::combine::{Combination, Combined};
+use super::entry::{Entry, Passed};
 use super::overdue::{Delay, Started};
 use super::probation::Probation;
 use super::watches::{Renewal, Watches, invites_resend};
-use super::window::Window;
+use super::window::{ScriptBatches, Window};
 use crate::NodeInfo;
 use crate::error::Error;
 use crate::family::channels::Effect;
@@ -23,7 +24,7 @@ use crate::interpreter::Work;
 use crate::limits::MAX_MERGED_COMMANDS;
 use crate::plan::Plan;
 use crate::reply::{Outputs, ReplyFormat, Shape, take_before};
-use crate::resp::{Buffer, Protocol, Writer};
+use crate::resp::{Buffer, Protocol};
 use crate::subscribers::Subscriber;
 use crate::survey::ClientRow;
 
@@ -36,49 +37,13 @@ const WARMED_ENTRIES: usize = 4;
 const SHORT_ENTRIES: usize = 16;
 const BEHIND_US: u64 = 100_000;
 
-pub(super) struct Entry {
-    pub command: &'static str,
-    pub work: Work,
-    pub protocol: Protocol,
-    pub size_bytes: usize,
-    /// Nothing after this entry may share its transaction, because that has been tried and has failed.
-    pub is_last: bool,
-    /// It has shared a transaction that was refused. See [`Probation`].
-    pub was_refused: bool,
-    pub delay: Delay,
-    pub stamp_us: u64,
-}
-
-impl Entry {
-    pub fn plan(&self) -> Option<&Plan> {
-        if let Work::Run(plan, _) = &self.work { Some(plan) } else { None }
-    }
-
-    fn steps(&self) -> u32 {
-        if let Work::Run(plan, _) = &self.work { plan.steps().len() as u32 } else { 0 }
-    }
-
-    fn read_time(&mut self, node: &dyn NodeInfo) {
-        if let Work::Run(_, format) = &mut self.work {
-            format.read_time(|| node.unix_us());
-        }
-    }
-
-    fn is_watch(&self) -> bool {
-        matches!(self.work, Work::Run(_, ReplyFormat::Command(Shape::Watch(_))))
-    }
-
-    fn writer<'a>(&self, output: &'a mut Buffer) -> Writer<'a> {
-        Writer { bytes: output.tail(), protocol: self.protocol }
-    }
-}
-
 #[derive(Default)]
 pub(super) struct Pipeline {
     pub queue: VecDeque<Entry>,
     /// How many entries at the front the node is working on.
     pub running: usize,
     window: Window,
+    script_batches: ScriptBatches,
     probation: Probation,
     pub size_bytes: usize,
     /// Those for the next block.
@@ -163,6 +128,7 @@ impl Pipeline {
     pub fn split(&mut self) {
         self.running = 0;
         self.window.restart();
+        self.script_batches.on_answered(0);
     }
 
     pub fn push(
@@ -310,7 +276,21 @@ impl Pipeline {
 
     /// The blocked command's next request. If it has none, it is answered.
     fn advance_blocked(&mut self, node: &dyn NodeInfo, output: &mut Buffer) -> Option<Request> {
-        match self.blocked.as_mut()?.next_request(node.monotonic_us()) {
+        let blocked = self.blocked.as_mut()?;
+        // Each of them would fail alike if it took for the others.
+        self.queue
+            .iter_mut()
+            .take(std::mem::take(&mut blocked.failed_takers))
+            .for_each(|it| it.is_last = true);
+        let joins = |(last, next): &(&Entry, &Entry)| {
+            !last.is_last
+                && next.command == last.command
+                && next.delay.refusal().is_none()
+                && next.plan().is_some_and(|plan| blocked.is_like(plan))
+        };
+        let pairs = self.queue.iter().zip(self.queue.iter().skip(1));
+        blocked.alike = pairs.take(MAX_MERGED_COMMANDS - 1).take_while(joins).count();
+        match blocked.next_request(node.monotonic_us()) {
             Ok(request) => {
                 self.running = 1;
                 return Some(request);
@@ -358,21 +338,28 @@ impl Pipeline {
     /// Combines the units at the front, if there are several. Their plans stay, in case they must be sent again.
     fn combine(&mut self, node: &dyn NodeInfo) -> Option<Combined> {
         self.window.widen_if_due(node);
-        let mut combination = Combination::new(self.window.units(), !self.watches.is_empty(), node);
+        let mut combination = Combination::new(
+            self.window.units(),
+            !self.watches.is_empty(),
+            self.script_batches.begin_round(),
+            node,
+        );
         for entry in self.sociable(node) {
             // No blocked reader could get an entry that its own transaction trims.
             let hides_entries = entry.plan().is_some_and(|plan| combination.could_lose_entries_to(plan))
                 && !self.is_behind(node);
-            if hides_entries
-                || entry.delay.refusal().is_some()
-                || !combination.add(&entry.work)
-                || entry.is_last
-            {
+            if entry.only_concerns_node() && self.is_behind(node) {
+                combination.pass();
+            } else if hides_entries || entry.delay.refusal().is_some() || !combination.add(&entry.work) {
+                break;
+            }
+            if entry.is_last {
                 break;
             }
         }
         let (units, combined) = (combination.units(), combination.finish());
         self.window.on_sent(units);
+        combined.iter().for_each(|combined| self.script_batches.on_sent(&combined.transaction));
         combined
     }
 
@@ -380,9 +367,10 @@ impl Pipeline {
         let entries = std::mem::take(&mut self.running);
         if let Some(blocked) = &mut self.blocked {
             if let Some(answer) = blocked.on_answer(answer) {
+                let further = std::mem::take(&mut blocked.further_answers).into_iter().map(Ok);
                 self.blocked = None;
                 self.window.on_answered(0);
-                self.answer_first(&answer, output);
+                [answer].into_iter().chain(further).for_each(|answer| self.answer_first(&answer, output));
             }
             return;
         }
@@ -402,6 +390,7 @@ impl Pipeline {
             }
             Ok(answer @ Answer::Batch(answers)) => {
                 self.window.on_batch_answered(answers.len(), answer.size_bytes());
+                self.script_batches.on_answered(answers.len());
                 self.answer_batch(answers, withdrawn, output);
             }
             Ok(Answer::Rejected(Rejection::Failed { position, .. })) => {
@@ -492,15 +481,16 @@ impl Pipeline {
     }
 
     fn answer_batch(&mut self, answers: &[Answer], withdrawn: &[u32], output: &mut Buffer) {
+        let mut passed = Passed::default();
         for (member, answer) in (0..).zip(answers) {
-            while let Work::Reply(text) = &self.queue[0].work {
-                output.tail().extend_from_slice(text);
-                self.pop();
+            while self.queue[0].plan().is_none() {
+                passed.write_or_keep(self.pop(), output);
             }
             let answer =
                 if withdrawn.binary_search(&member).is_ok() { Err(withdrawal()) } else { Ok(answer.clone()) };
             self.answer_first(&answer, output);
         }
+        self.size_bytes += passed.put_back(&mut self.queue, output);
     }
 
     fn answer_merged(
@@ -510,7 +500,7 @@ impl Pipeline {
         withdrawn: &[u32],
         output: &mut Buffer,
     ) {
-        let mut start = 0;
+        let (mut start, mut passed) = (0, Passed::default());
         for _ in 0..entries {
             let end = start + self.queue[0].steps();
             let own = take_before(&mut outputs, end);
@@ -526,11 +516,11 @@ impl Pipeline {
             }
             match &entry.work {
                 Work::Run(_, format) => format.write_commit_from(start, own, &mut entry.writer(output)),
-                Work::Reply(text) => output.tail().extend_from_slice(text),
-                _ => unreachable!("no other work shares a transaction"),
+                _ => passed.write_or_keep(entry, output),
             }
             start = end;
         }
+        self.size_bytes += passed.put_back(&mut self.queue, output);
     }
 }
 

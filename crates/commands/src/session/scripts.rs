@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use skein_data::script::Eval;
-use skein_data::{Answer, Level, Map, Op, ShardId, Transaction, Warm};
+use skein_data::script::{Cause, Eval};
+use skein_data::{Answer, Level, Map, Op, Rejection, ShardId, Transaction, Warm};
 
 use super::pace::Pace;
 use super::{Request, RequestId};
@@ -105,6 +105,8 @@ pub(super) struct Scripts {
     pub fetched_bytes: usize,
     /// Kept only if further scripts start at once.
     pub legacy: Legacy,
+    /// A member of the last batch was declined.
+    expects_declines: bool,
 }
 
 /// What a script needs next.
@@ -133,6 +135,7 @@ impl Scripts {
         let mut execution = Execution::new(program, node);
         execution.doubts_level = !is_known && level < Level::NEWEST;
         execution.visible_shard = visible_shard;
+        execution.expects_declines = self.expects_declines;
         if is_merged(&execution) {
             execution.inherit(std::mem::take(&mut self.legacy));
         }
@@ -205,7 +208,9 @@ impl Scripts {
                     continue;
                 }
                 Next::Commit(attempt) => {
-                    if attempt.transaction.steps.iter().any(|step| step.op.writes()) {
+                    if attempt.transaction.steps.iter().any(|step| step.op.writes())
+                        && !execution.program().is_batch()
+                    {
                         let new = execution.program().scripts().filter(|eval| !eval.has_written);
                         new.for_each(|eval| node.scripts().note_written(&eval.sha1));
                     }
@@ -284,11 +289,24 @@ impl Scripts {
             self.ready.push_back((id, execution, None));
         } else if matches!(answer, Some(Ok(Answer::Committed(_)))) {
             self.legacy = execution.into_legacy();
+        } else if let Some(Ok(Answer::Batch(answers))) = &answer
+            && !answers.is_empty()
+        {
+            self.expects_declines = answers.iter().any(is_decline);
+            self.legacy = execution.into_legacy_of_batch(answers);
         }
         answer
     }
 }
 
+/// Whether it has several units of a pipeline.
 fn is_merged(execution: &Execution) -> bool {
-    execution.program().scripts().next().is_some_and(|eval| eval.is_merged)
+    execution.program().is_batch() || execution.program().scripts().next().is_some_and(|eval| eval.is_merged)
+}
+
+fn is_decline(answer: &Answer) -> bool {
+    match answer {
+        Answer::ScriptFailed(failure) => matches!(failure.cause, Cause::Rejected(Rejection::Declined { .. })),
+        _ => matches!(answer, Answer::Rejected(Rejection::Declined { .. })),
+    }
 }

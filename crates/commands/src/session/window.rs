@@ -6,6 +6,8 @@
 
 use std::sync::Arc;
 
+use skein_data::Transaction;
+
 use crate::NodeInfo;
 use crate::limits::{
     MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_WAITING_COMMANDS, MAX_WIDE_PIPELINES, MAX_WINDOW_UNITS,
@@ -89,5 +91,43 @@ impl Window {
     fn resize(&mut self, units: usize) {
         self.units = units;
         self.permit.take_if(|_| units <= MAX_MERGED_COMMANDS);
+    }
+}
+
+/// The longest pause of [`ScriptBatches`], in rounds.
+const MAX_PAUSE_ROUNDS: u8 = 63;
+
+/// Whether scripts may form a batch. One that gets no further than its first member has taken longer than that would have
+/// alone, and the next is likely to fare alike. So they back off exponentially.
+#[derive(Default)]
+pub(super) struct ScriptBatches {
+    is_running: bool,
+    pause_rounds: u8,
+    rounds_left: u8,
+}
+
+impl ScriptBatches {
+    /// Returns whether this round may be one.
+    pub fn begin_round(&mut self) -> bool {
+        let is_paused = self.rounds_left > 0;
+        (self.is_running, self.rounds_left) = (false, self.rounds_left.saturating_sub(1));
+        !is_paused
+    }
+
+    pub fn on_sent(&mut self, transaction: &Transaction) {
+        self.is_running = transaction.is_batch() && transaction.scripts().next().is_some();
+    }
+
+    pub fn on_answered(&mut self, members: usize) {
+        if !std::mem::take(&mut self.is_running) {
+            return;
+        }
+        if members > 1 {
+            self.pause_rounds /= 2;
+        } else {
+            // A first member that must run alone says nothing of the others, so the first pause is only for it.
+            self.rounds_left = self.pause_rounds.max((members == 0).into());
+            self.pause_rounds = (2 * self.pause_rounds + 1).min(MAX_PAUSE_ROUNDS);
+        }
     }
 }

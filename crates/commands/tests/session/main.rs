@@ -1,5 +1,6 @@
 //! Sessions, driven through their public interface against a database in memory.
 
+mod batches;
 mod blocking;
 mod bounds;
 mod channels;

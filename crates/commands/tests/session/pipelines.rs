@@ -60,7 +60,7 @@ fn acknowledgments_wait_for_the_answer_but_answers_wait_for_nothing() {
     let (mut memory, mut session) = (Memory::default(), Session::new(1));
     session.receive(b"MULTI\nINCR a\n");
     assert!(session.poll_request(&memory).is_none() && !session.output_can_wait());
-    session.receive(b"EXEC\nMULTI\nEVAL return(1) 0\nINCR a\nEXEC\n");
+    session.receive(b"EXEC\nMULTI\nEVAL return(1) 0\nFLUSHDB\nEXEC\n");
     let (id, request) = session.poll_request(&memory).unwrap();
     assert!(session.output_can_wait());
     memory.answer(&mut session, id, request);

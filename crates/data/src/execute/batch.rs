@@ -129,7 +129,10 @@ pub(super) fn run_within(
         let must_wait = member.token.as_ref().is_some_and(|token| {
             !tokens.insert(token.key.clone()) || (window.is_sent_in_future && token.sent_ms.is_some())
         });
-        if must_wait || progress.cost.total_bytes() - token_bytes >= MAX_BATCH_COST_BYTES {
+        // Nothing behind a stale member takes effect, and each would bring the same records again.
+        let follows_stale =
+            progress.members.last().is_some_and(|(last, _)| last.verdict.staleness().is_some());
+        if must_wait || follows_stale || progress.cost.total_bytes() - token_bytes >= MAX_BATCH_COST_BYTES {
             end = Some(index);
             break;
         }

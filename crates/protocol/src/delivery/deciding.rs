@@ -91,7 +91,7 @@ impl Scheduler {
             return;
         }
         let Some(run) = self.runner().certify(id, Run::Vote(timestamp), store, env) else { return };
-        if matches!(&run.verdict, Verdict::Stale(snapshot) if !snapshot.is_mistimed) {
+        if run.verdict.staleness().is_some_and(|snapshot| !snapshot.is_mistimed) {
             self.throttle.charge(run.cost.total_bytes(), env.cx);
             let stage = &mut self.open[&id].stage;
             *stage = Stage::DecideLast(stage.script().expect("only a script is decided").clone());

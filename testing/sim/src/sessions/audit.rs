@@ -9,6 +9,9 @@ use crate::check::{CheckResult, Invariant, ensure};
 /// Beyond [`MAX_AGE_US`], a replica allows a write 50 ms and a few round trips.
 const LATE_US: u64 = MAX_AGE_US + 200_000;
 
+/// Stands for the length of a key that a write's reply does not show.
+pub(super) const UNTOLD: usize = usize::MAX;
+
 /// One command, block or script. Its number is its place in the history.
 #[derive(Debug)]
 pub(super) struct Operation {
@@ -69,7 +72,10 @@ fn check_outcomes(history: &[Operation], logs: &[Vec<usize>]) -> CheckResult {
         let (keys, found): (Vec<_>, Vec<usize>) = places.iter().copied().unzip();
         let is_true = match &operation.outcome {
             Outcome::Answered { lengths, .. } if operation.writes => {
-                keys == operation.keys && found == *lengths
+                let is_as_told = |(found, told): (&usize, &usize)| found == told || *told == UNTOLD;
+                keys == operation.keys
+                    && found.len() == lengths.len()
+                    && found.iter().zip(lengths).all(is_as_told)
             }
             Outcome::Answered { lengths, .. } => {
                 lengths.len() == operation.keys.len()

@@ -1,6 +1,6 @@
 //! The clusters of session runs, and what goes wrong in them.
 
-use skein_data::{Database, SlotMap};
+use skein_data::{Database, SlotMap, slot_of};
 use skein_protocol::{MoveOrder, NodeId, Settings};
 
 use crate::rng::Rng;
@@ -102,6 +102,20 @@ impl Faults {
                 world.replicas_of(shard).for_each(|node| isolate(world, node, for_us));
                 self.disturbed.extend(world.replicas_of(shard));
             }
+        }
+    }
+
+    /// A node fails, or a shard, or the slot of the key that sales contend for or some others move.
+    pub fn inject_any(&mut self, rng: &mut Rng, world: &mut World) {
+        let ([asked, other], hot) = ([(); 2].map(|()| any_node(rng, world)), slot_of(b"k0"));
+        let first = if rng.percent(50) { hot } else { rng.index(16_000) as u16 };
+        match (rng.index(4), world.leader(world.slot_map(asked).owner(first))) {
+            (0, Some(leader)) => {
+                let last = first + rng.pick(&[0, 300]);
+                world.move_slots(leader, MoveOrder { first, last, to: other.shard, bytes_per_s: 1 << 30 });
+            }
+            (1, _) => self.inject(rng, world),
+            _ => self.inject_outage(rng, world),
         }
     }
 

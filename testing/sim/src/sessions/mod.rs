@@ -36,6 +36,9 @@ pub const FIRST_OUTAGE_SEED: u64 = 1_000_000_000;
 /// In those from this seed on, the clients use database 1. It moves, and its shard is down for seconds.
 pub const FIRST_WAITING_SEED: u64 = 2_000_000_000;
 
+/// In those from this seed on, blocks with scripts and tokens share their transactions. Many sell at one key, through all faults and moves.
+pub const FIRST_SALES_SEED: u64 = 3_000_000_000;
+
 type SharedTcp = Rc<RefCell<Tcp>>;
 
 /// Names one client's connection.

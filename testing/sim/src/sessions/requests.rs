@@ -1,7 +1,7 @@
 //! What the clients of a session run send, and what the replies mean.
 
 use super::Reply;
-use super::audit::{Operation, Outcome};
+use super::audit::{Operation, Outcome, UNTOLD};
 use crate::check::{CheckResult, Invariant, ensure};
 use crate::rng::Rng;
 
@@ -24,6 +24,15 @@ pub(super) enum Kind {
     SlowScript,
     /// It writes, and then raises an error.
     FailingScript,
+    /// A script under a token.
+    ScriptWithToken,
+    /// The same, but it reads only `k0`, which is hot, and only writes its other key.
+    Sale,
+    /// A sale that is sent twice.
+    RepeatedSale,
+    /// A sale with a requirement that a [`Gate`](Self::Gate) makes true or false.
+    GatedSale,
+    Gate,
     /// A large request with a large reply, which fill the buffers.
     Padding,
 }
@@ -58,6 +67,33 @@ impl Kind {
             &[Script],
         ]
     };
+
+    /// Those whose scripts form batches.
+    pub const SELLING: [&[Self]; 5] = {
+        use Kind::*;
+        [
+            &[Sale],
+            &[Sale, Sale, Sale, GatedSale, GatedSale, GatedSale, Gate],
+            &[ScriptWithToken],
+            &[Script, Append, Read, ScriptWithToken, BlockWithToken],
+            &[
+                Sale,
+                Sale,
+                Sale,
+                RepeatedSale,
+                ScriptWithToken,
+                FailingScript,
+                DeclinedBlock,
+                SlowScript,
+                WatchedBlock,
+                Read,
+            ],
+        ]
+    };
+
+    fn is_sale(self) -> bool {
+        matches!(self, Self::Sale | Self::RepeatedSale | Self::GatedSale)
+    }
 }
 
 /// One [`Operation`], as its client sends it.
@@ -67,6 +103,8 @@ pub(super) struct Request {
     kind: Kind,
     /// It begins with a `SELECT`.
     selects: bool,
+    /// How many of its keys its reply leaves out.
+    untold_keys: usize,
     /// How many replies it gets.
     pub replies: usize,
 }
@@ -85,11 +123,15 @@ impl Request {
         let kind = match rng.pick(kinds) {
             _ if rng.percent(padding_percent) => Padding,
             WatchedBlock if is_async => Block,
+            RepeatedSale if is_async => Sale,
             SlowScript if rng.percent(80) => Script,
             kind => kind,
         };
+        if kind.is_sale() {
+            keys[0] = 0;
+        }
         keys.truncate(match kind {
-            Padding => 0,
+            Padding | Gate => 0,
             Append | Read | WatchedBlock => 1,
             _ => usize::MAX,
         });
@@ -104,17 +146,33 @@ impl Request {
                 "EVAL \"{before} local lengths = {{ {calls} }} {after} return lengths\" 0 {number:0DIGITS$}\r\n"
             )
         };
+        let once = |commands: String| {
+            format!("MULTI\r\nONCE {number} SENT {}\r\n{commands}EXEC\r\n", now_us / 1_000)
+        };
+        let sale = |requirement| {
+            let others = keys[1..].iter().map(|key| format!("redis.call('APPEND', 'k{key}', ARGV[1])"));
+            let calls = format!(
+                "local length = redis.call('APPEND', 'k0', ARGV[1]) {requirement} {}",
+                String::from_iter(others)
+            );
+            once(format!("EVAL \"{calls} return length\" 0 {number:0DIGITS$}\r\n"))
+        };
         let text = match kind {
             Append => appends,
             Read => reads,
             Block => format!("MULTI\r\n{appends}EXEC\r\n"),
             ReadingBlock => format!("MULTI\r\n{reads}EXEC\r\n"),
-            BlockWithToken => format!("MULTI\r\nONCE {number} SENT {}\r\n{appends}EXEC\r\n", now_us / 1_000),
+            BlockWithToken => once(appends),
             DeclinedBlock => format!("MULTI\r\nREQUIRE nothing GE 1\r\n{appends}EXEC\r\n"),
             WatchedBlock => format!("WATCH k{}\r\n{reads}MULTI\r\n{appends}EXEC\r\n", keys[0]),
             Script => script("", ""),
             SlowScript => script("for _ = 1, 3e5 do end", ""),
             FailingScript => script("", "error('on purpose')"),
+            ScriptWithToken => once(script("", "")),
+            Sale => sale(""),
+            RepeatedSale => sale("").repeat(2),
+            GatedSale => sale("redis.call('REQUIRE', 'gate', 'ABSENT')"),
+            Gate => rng.pick(&["SET gate closed\r\n", "DEL gate\r\n"]).into(),
             Padding => format!("ECHO {}\r\n", "x".repeat(30_000)),
         };
         let text = match (is_async, database) {
@@ -124,15 +182,16 @@ impl Request {
             (false, None) => text,
         };
         let replies = if is_async { 1 } else { text.lines().count() };
-        (Self { number, kind, selects: !is_async && database.is_some(), replies }, text)
+        let untold_keys = if kind.is_sale() { keys.len() - 1 } else { 0 };
+        (Self { number, kind, selects: !is_async && database.is_some(), untold_keys, replies }, text)
     }
 
     pub fn writes(&self) -> bool {
-        !matches!(self.kind, Kind::Read | Kind::ReadingBlock | Kind::Padding)
+        !matches!(self.kind, Kind::Read | Kind::ReadingBlock | Kind::Padding | Kind::Gate)
     }
 
     pub fn has_token(&self) -> bool {
-        self.kind == Kind::BlockWithToken
+        matches!(self.kind, Kind::BlockWithToken | Kind::ScriptWithToken) || self.kind.is_sale()
     }
 
     /// What its last reply says. `None` if it must never get that.
@@ -140,6 +199,8 @@ impl Request {
         let has_failed = match self.kind {
             Kind::Padding => text.starts_with("$30000 "),
             _ if text.starts_with("-REFUSED") => true,
+            Kind::Gate => !text.starts_with('-'),
+            Kind::GatedSale if text.starts_with("-DECLINED 1 the requirement in call 1 ") => true,
             Kind::DeclinedBlock => text.starts_with("-DECLINED") || is_watch_failure(text),
             Kind::FailingScript => text.contains("on purpose"),
             // A block that is refused leaves its watches to the next.
@@ -148,7 +209,11 @@ impl Request {
             {
                 true
             }
-            _ => return Some(Outcome::Answered { at_us, lengths: lengths(text)? }),
+            _ if self.has_token() && is_watch_failure(text) && !text.contains("requirement") => true,
+            _ => {
+                let lengths = [lengths(text)?, vec![UNTOLD; self.untold_keys]].concat();
+                return Some(Outcome::Answered { at_us, lengths });
+            }
         };
         has_failed.then_some(Outcome::NotApplied)
     }
@@ -158,9 +223,10 @@ fn is_watch_failure(text: &str) -> bool {
     text == "*-1" || text.starts_with("-EXECABORT")
 }
 
-/// Reads an integer, or an array of them, as counts of writes. `ONCE` adds an `OK`.
+/// Reads an integer, or an array of them, as counts of writes. `ONCE` adds an `OK`, and a script in a block an array.
 fn lengths(text: &str) -> Option<Vec<usize>> {
-    let integers = text.split(' ').skip(usize::from(text.starts_with('*'))).filter(|&word| word != "+OK");
+    let integers =
+        text.split(' ').filter(|&word| word != "+OK" && word.strip_prefix('*').is_none_or(|it| it == "-1"));
     integers.map(|word| Some(word.strip_prefix(':')?.parse::<usize>().ok()? / DIGITS)).collect()
 }
 
@@ -194,6 +260,16 @@ pub(super) fn note_outcomes(
             Invariant::Liveness,
             "{request:?} gets {own:?}"
         );
+        let mut last = last;
+        if request.kind == Kind::RepeatedSale {
+            // The watches of an earlier block guard only the first copy that is not refused.
+            let first = &own[own.len() / 2 - 1];
+            let is_answer =
+                |reply: &Reply| !reply.text.starts_with("-REFUSED") && !is_watch_failure(&reply.text);
+            let agree = first.text == last.text || !is_answer(first) || last.text.starts_with("-REFUSED");
+            ensure!(agree, Invariant::DefiniteOutcomes, "{request:?} gets {own:?}");
+            last = if is_answer(first) { first } else { last };
+        }
         let outcome = request.outcome(&last.text[tag.len()..], last.at_us);
         ensure!(outcome.is_some(), Invariant::DefiniteOutcomes, "{request:?} gets {own:?}");
         if let (Kind::WatchedBlock, Some(Outcome::Answered { lengths: after, .. })) = (request.kind, &outcome)

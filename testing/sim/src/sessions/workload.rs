@@ -5,7 +5,7 @@ use skein_protocol::NodeId;
 use super::audit::{self, Operation, Outcome};
 use super::faults::{Faults, any_node, draw_world, draw_world_of};
 use super::requests::{self, Kind, Request};
-use super::{Connection, FIRST_OUTAGE_SEED, FIRST_WAITING_SEED, Leaving, Sessions};
+use super::{Connection, FIRST_OUTAGE_SEED, FIRST_SALES_SEED, FIRST_WAITING_SEED, Leaving, Sessions};
 use crate::check::{CheckResult, Invariant, Violation, ensure};
 use crate::nemesis::without_databases;
 use crate::rng::Rng;
@@ -56,6 +56,8 @@ pub(crate) struct Workload {
     has_databases: bool,
     /// All clients keep to database 1, where their requests wait through faults.
     is_patient: bool,
+    /// How many keys its clients use, if they sell.
+    sales_keys: Option<usize>,
     clients: Vec<Client>,
     history: Vec<Operation>,
     faults: Faults,
@@ -64,12 +66,15 @@ pub(crate) struct Workload {
 impl Workload {
     pub fn draw(seed: u64) -> (World, Self) {
         let mut rng = Rng::new(seed);
-        let is_patient = without_databases(seed) >= FIRST_WAITING_SEED;
-        let has_outages = without_databases(seed) >= FIRST_OUTAGE_SEED && !is_patient;
+        let sells = without_databases(seed) >= FIRST_SALES_SEED;
+        let is_patient = without_databases(seed) >= FIRST_WAITING_SEED && !sells;
+        let has_outages = without_databases(seed) >= FIRST_OUTAGE_SEED && !is_patient && !sells;
+        let sales_keys = sells.then(|| rng.pick(&[KEYS, 10 * KEYS, 40 * KEYS]));
         let has_databases = without_databases(seed) != seed || is_patient;
         let (world, fault_percent) = match has_outages {
             true => (draw_world_of(&[3, 4], &mut rng), 7),
             false if is_patient => (draw_world_of(&[2, 3, 4], &mut rng), 3),
+            false if sells => (draw_world_of(&[1, 2, 3, 4], &mut rng), rng.pick(&[0, 3, 7])),
             false => (draw_world(&mut rng), rng.pick(&[0, 2, 2, 5])),
         };
         let (sessions, clients, history, faults) = Default::default();
@@ -82,6 +87,7 @@ impl Workload {
                 has_outages,
                 has_databases,
                 is_patient,
+                sales_keys,
                 clients,
                 history,
                 faults,
@@ -96,6 +102,7 @@ impl Workload {
                 let inject = match self.has_outages {
                     true => Faults::inject_outage,
                     false if self.is_patient => Faults::inject_at_database,
+                    false if self.sales_keys.is_some() => Faults::inject_any,
                     false => Faults::inject,
                 };
                 inject(&mut self.faults, &mut self.rng, world);
@@ -146,7 +153,7 @@ impl Workload {
 
     /// With few keys, hardly any unit of a pipeline could be withdrawn without the others.
     fn keys(&self) -> usize {
-        if self.has_outages { 10 * KEYS } else { KEYS }
+        self.sales_keys.unwrap_or(if self.has_outages { 10 * KEYS } else { KEYS })
     }
 
     fn step(&mut self, world: &mut World) -> CheckResult {
@@ -208,6 +215,7 @@ impl Workload {
             let most = if client.is_async { 8 } else { self.rng.pick(&[0, 3, 20, 200]) };
             let padding_percent = self.rng.pick(&[0, 0, 10]);
             let kinds = if self.has_outages { self.rng.pick(&Kind::SHARING) } else { Kind::ANY };
+            let kinds = if self.sales_keys.is_some() { self.rng.pick(&Kind::SELLING) } else { kinds };
             let mut place = None;
             for _ in 0..=self.rng.up_to(most) {
                 if self.has_databases && (place.is_none() || self.rng.percent(5)) {

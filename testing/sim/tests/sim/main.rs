@@ -70,6 +70,7 @@ mod restores;
 mod rolling;
 mod rota;
 mod script;
+mod script_batches;
 mod script_time;
 mod seal_memory;
 mod seals;

@@ -1,8 +1,8 @@
 //! Blocking commands, with timeouts that are too short for anything to arrive.
 
-use super::Dealer;
 use super::collections::{Pair, in_script};
 use super::wire::{Wire, words};
+use super::{Dealer, run};
 use crate::harness::Cluster;
 use crate::redis::Redis;
 
@@ -45,5 +45,29 @@ pub fn compare(fixed: &str, templates: &str) {
             }
             recent.extend(commands);
         }
+    }
+}
+
+/// They share rounds here. A blocking command waits through a refusal, and none of these finds its keys empty.
+#[test]
+fn pipelines_of_equal_pops_get_the_replies_that_redis_gives() {
+    let cluster = Cluster::start(3);
+    let Some((_redis, mut redis)) = Redis::start(&cluster) else { return };
+    let mut skein = cluster.connect("s0b");
+    let each = |text: &dyn Fn(u32) -> String| String::from_iter((0..21).map(text));
+    let (list, scored) = (each(&|n| format!(" e{n}")), each(&|n| format!(" {n} e{n}")));
+    for (fill, pop) in [
+        (format!("RPUSH K{list}"), "BLPOP none a b 0"),
+        (format!("RPUSH K{list}"), "BLMPOP 0 2 a b RIGHT COUNT 2"),
+        (format!("ZADD K{scored}"), "BZPOPMAX a b 0"),
+        (format!("ZADD K{scored}"), "BZMPOP 0 2 a b MIN COUNT 2"),
+    ] {
+        let [ours, theirs] = [&mut skein, &mut redis].map(|server| {
+            for command in ["DEL a b".into(), fill.replace('K', "a"), fill.replace('K', "b")] {
+                run(server, &command);
+            }
+            server.pipeline(&vec![pop.to_owned(); 22]).unwrap()
+        });
+        assert_eq!(ours, theirs, "{pop}");
     }
 }

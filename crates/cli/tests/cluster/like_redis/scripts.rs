@@ -122,3 +122,44 @@ fn random_scripts_get_the_replies_that_redis_gives() {
         model.undone
     );
 }
+
+/// They share rounds here. Redis gets them one at a time, and without their tokens.
+#[test]
+fn pipelined_blocks_with_scripts_and_tokens_get_the_replies_that_redis_gives() {
+    let cluster = Cluster::start(3);
+    let Some((redis, control)) = Redis::start(&cluster) else { return };
+    let mut model =
+        Model { wires: [2, 3].map(|it| Wire::open(&redis.address, it)), control, kept: 0, undone: 0 };
+    let mut nodes =
+        Vec::from_iter(cluster.ids().into_iter().map(|id| Wire::open(&cluster.node(id).client, 2)));
+    let (mut dealer, mut reader) = (Dealer::new(), cluster.connect("s1b"));
+    for round in 0..60 {
+        let skein = &mut nodes[dealer.rng.usize(..cluster.ids().len())];
+        let mut deal_block = |_| {
+            let length = dealer.rng.u8(1..3);
+            Vec::from_iter((0..length).map(|_| deal(&mut dealer, false, [skein, &mut model.wires[0]])))
+        };
+        let blocks = Vec::from_iter((0..12).map(&mut deal_block));
+        let with_token = |(order, block): (usize, &Vec<Words>)| {
+            let once = words(&format!("ONCE {round}-{order} SENT {}", dealer.began_s * 1_000));
+            in_block(&[&[once], &block[..]].concat())
+        };
+        let mut replies =
+            skein.pipeline(&Vec::from_iter(blocks.iter().enumerate().flat_map(with_token))).into_iter();
+        for block in &blocks {
+            let mut ours = replies.nth(block.len() + 2).unwrap();
+            if let Frame::Aggregate(_, replies) = &mut ours {
+                replies.remove(0);
+            }
+            match (!ours.is_error("REFUSED")).then(|| model.block(0, block)) {
+                Some(Ok(theirs)) => assert_eq!(ours, theirs, "{block:?} among {blocks:?}"),
+                Some(Err(error)) => assert!(ours.is_error("EXECABORT"), "{ours:?} for {error} in {block:?}"),
+                None => {}
+            }
+        }
+        for probe in KEYS.iter().flat_map(|key| ["GET", "HGETALL"].map(|verb| format!("{verb} {key}"))) {
+            assert_eq!(run(&mut reader, &probe), run(&mut model.control, &probe), "{probe} after {blocks:?}");
+        }
+    }
+    assert!(model.kept > 200 && model.undone > 20, "{} kept, {} undone", model.kept, model.undone);
+}

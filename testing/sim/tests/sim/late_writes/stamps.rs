@@ -241,5 +241,7 @@ fn merged_scripts_do_not_stall_their_pipeline() -> TestResult {
     stage.run(SECOND_US)?;
     stage.client = stage.sessions.connect(&stage.cluster.world, node("s0b")?);
     let each = |command: fn(usize) -> String| String::from_iter((0..64).map(command));
-    stage.never_refuses(&(each(|n| format!("SET a{n} 1\r\n")) + &each(|n| format!("RENAME a{n} b{n}\r\n"))))
+    // Without `UNWATCH` between them, all would form one batch, and be done in a moment.
+    let (sets, renames) = (each(|n| format!("SET a{n} 1\r\n")), each(|n| format!("RENAME a{n} b{n}\r\n")));
+    stage.never_refuses(&format!("{sets}UNWATCH\r\n{renames}"))
 }

@@ -1,0 +1,52 @@
+# Scripts in batches
+
+Status: current.
+
+This continues [Pipelined blocks](pipelined-blocks.md), and builds step 3 of [Hot sales](hot-sales.md).
+
+## The problem
+
+ioredis and node-redis put a whole process on one connection. The manual's own booking is `MULTI`, `ONCE`, `EVAL`, and each such block took a round of its own. So a process sold 148 seats a second on 1 ms links,
+however many requests it had in flight. A script beside a plain command also ended a round, which made such a pipeline 130 times slower than on Valkey.
+
+## The design
+
+A [batch](pipelined-blocks.md) already gives each member its own verdict and token, at one instant. Its members may now be scripts.
+
+1. **Each member is run by the code that runs it alone,** on a source that shows the writes of the members before it. Those writes are replayed only when a key is looked up, so a write that nobody reads needs no fetch.
+2. **One fetch serves all members.** It is an ordinary stale transaction. It also brings again whatever the node had only from its own store, since one old record would end the batch.
+3. **Shards check each member as they would a script alone.** A stale member ends the batch, by the rule that was there for any member without a final answer. If it is the first, its records go to the next run.
+4. **A batch has at most one decider,** which runs all of it again. It ends before a member that needs another.
+5. **A batch is only a shortcut.** It ends before a member that is slow, lists keys, counts subscribers, flushes, or reads a second shard's clock. That member then runs alone, and batches back off if this recurs.
+
+So no answer depends on anything that the delegate assumes, and failovers, withdrawals and moves need no new argument. Level 4 is needed only for the layout of positions.
+
+### Where it differs from the proposal
+
+| Proposed | Built | Why |
+| --- | --- | --- |
+| A new step, `Op::Member`, so that members keep their positions | One more flag, with 8 bits for the member and 20 for its own position | Withdrawals, the feed and the locks all find a step's member from its position alone. A block with over 64 steps and a script runs alone. |
+| A stale verdict brings records for the later members too | The shard stops at a stale member | On a hot key they would be the same page 256 times, and would show writes that were never made. |
+| The decider leaves out the members that other shards have declined | The delegate foresees declines | It needs no change to the protocol, and works without a decider too. |
+| Merged scripts become a case of this | They stay | Merged reads are answered from one fetch, where a batch takes a second round to check them. |
+
+### Foreseen declines
+
+A wallet's shard declines sale 7, and the train's shard has meanwhile given sale 8 the seat after it. So the batch would end at every decline.
+
+Once a connection has seen a decline, its fetch also reads the keys of requirements. A member that is going to be declined gets a `Fail` step on the other shards that it writes, so they keep none of its writes.
+A rejection outranks a failure, so its answer is the one that it would have alone. It also expects the wallet's value, and is stale if that has changed.
+
+## Pops and commands about the node
+
+Two patterns had become 30 to 90 times slower when [the code that raced the 2 s](progress-not-age.md#deleting-the-code-that-raced-the-2-s) was deleted.
+
+- **Equal pops share one take.** A blocking pop that has seen something counts the key's elements, and repeats its step for as many of the equal pops behind it as those suffice for. That is one unit, so nothing is withdrawn, and
+  no write goes to an empty queue. It took 50 lines, where the deleted code had 175. Pops of different keys, `BLMOVE` and `XREAD` still take their own rounds.
+- **A pipeline that is behind passes `CLIENT` and `INFO` again,** as in 0.3.0, but only those subcommands that are known to bear on no data.
+
+## What went wrong on the way
+
+- **A batch whose last member raised an error started however late.** The frontend spares a write that is bound to fail the check of its age, and looked only at the last step. Four of the first 60 seeds with sales found it.
+- **A certain miss made a batch pass for a fetch,** which is not checked for its age either. The members before it do take effect. That was found by reading.
+- **One recorder for all members does not work.** It would tell a member of a lifetime that "its own transaction" has given, and the shard, which runs each member apart, would always find that stale.

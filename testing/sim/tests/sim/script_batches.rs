@@ -1,0 +1,253 @@
+//! Connections pipeline sales with tokens. The keys `b`, `c` and `a` lie on shards 0, 1 and 2.
+
+use std::collections::BTreeSet;
+
+use skein_data::Level;
+use skein_protocol::Settings;
+use skein_sim::sessions::{Connection, FIRST_SALES_SEED, Sessions};
+
+use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
+
+const LINK_MS: u64 = 4;
+
+/// The replies to one sale.
+const REPLIES: usize = 4;
+
+struct Stage {
+    cluster: TestCluster,
+    sessions: Sessions,
+    orders: usize,
+}
+
+impl Stage {
+    fn new() -> TestResult<Self> {
+        Self::at(Level::NEWEST)
+    }
+
+    fn at(level: Level) -> TestResult<Self> {
+        let cluster = TestCluster::with_delay(Settings { level, ..settings(3) }, LINK_MS * 1_000)?;
+        let mut stage = Self { cluster, sessions: Sessions::default(), orders: 0 };
+        stage.ask("MSET wallet:{b} 1000000 wallet:{c} 1000000")?;
+        Ok(stage)
+    }
+
+    fn connect(&mut self, to: &str) -> TestResult<Connection> {
+        Ok(self.sessions.connect(&self.cluster.world, node(to)?))
+    }
+
+    fn run(&mut self, ms: u64) -> TestResult {
+        Ok(self.sessions.run(&mut self.cluster.world, ms * 1_000)?)
+    }
+
+    fn ask(&mut self, command: &str) -> TestResult<String> {
+        let connection = self.connect("s1c")?;
+        self.sessions.send(connection, &format!("{command}\r\n"));
+        self.run(80 * LINK_MS)?;
+        Ok(self.sessions.replies(connection).first().map(|reply| reply.text.clone()).unwrap_or_default())
+    }
+
+    /// Draws a seat on the train with this tag, and pays from `wallet`.
+    fn sell(&mut self, client: Connection, train: &str, wallet: &str) {
+        let script = "local seat = redis.call('INCR', KEYS[1]) redis.call('REQUIRE', ARGV[1], 'GE', 1) \
+            redis.call('ADD', ARGV[1], -1) return seat";
+        self.orders += 1;
+        let once = format!("ONCE {{{train}}}{} SENT 1000", self.orders);
+        let block = format!("MULTI\r\n{once}\r\nEVAL \"{script}\" 1 train:{{{train}}} {wallet}\r\nEXEC\r\n");
+        self.sessions.send(client, &block);
+    }
+
+    /// The seat of each sale that has been answered, or 0.
+    fn seats(&self, client: Connection) -> Vec<usize> {
+        let replies = self.sessions.replies(client).chunks_exact(REPLIES);
+        let seat = |text: &str| text.strip_prefix("*2 +OK :")?.parse().ok();
+        replies.map(|replies| seat(&replies[REPLIES - 1].text).unwrap_or(0)).collect()
+    }
+
+    /// Runs until all sales have been answered. Returns how many message delays that took.
+    fn delays_until_answered(&mut self, clients: &[Connection]) -> TestResult<u64> {
+        for delays in 0..20_000 {
+            if clients.iter().map(|&client| self.seats(client).len()).sum::<usize>() == self.orders {
+                return Ok(delays);
+            }
+            self.run(LINK_MS)?;
+        }
+        ensure(false, "some sales are never answered").map(|()| 0)
+    }
+
+    /// Checks that each client's seats rise, and that each of `sold` seats has gone to one of them.
+    fn audit(&mut self, clients: &[Connection], sold: usize) -> TestResult {
+        let own = |&client: &Connection| Vec::from_iter(self.seats(client).into_iter().filter(|&it| it > 0));
+        let seats = Vec::from_iter(clients.iter().map(own));
+        let all = seats.concat();
+        ensure(seats.iter().all(|own| own.is_sorted()), &seats)?;
+        ensure(all.len() == sold && BTreeSet::from_iter(all) == (1..=sold).collect(), &seats)?;
+        let drawn = self.ask("INCRBY train:{a} 0")?;
+        ensure(drawn == format!(":{sold}"), (drawn, sold))
+    }
+}
+
+#[test]
+fn one_connection_sells_tens_of_seats_for_each_message_delay() -> TestResult {
+    let mut stage = Stage::new()?;
+    let client = stage.connect("s0b")?;
+    (0..1_000).for_each(|order| stage.sell(client, "a", ["wallet:{b}", "wallet:{c}"][order % 2]));
+    let delays = stage.delays_until_answered(&[client])?;
+    ensure(delays < 100, delays)?;
+    stage.audit(&[client], 1_000)
+}
+
+/// One at a time, each connection would need 4,000 delays.
+#[test]
+fn a_decider_lets_several_connections_sell_on_one_train() -> TestResult {
+    for declined_every in [usize::MAX, 5] {
+        let mut stage = Stage::new()?;
+        let clients =
+            [stage.connect("s0b")?, stage.connect("s1a")?, stage.connect("s2a")?, stage.connect("s2b")?];
+        for order in 1..=2_000 {
+            let wallet = format!(
+                "{}:{{{}}}",
+                if order % declined_every == 0 { "empty" } else { "wallet" },
+                ["b", "c"][order % 3 / 2]
+            );
+            stage.sell(clients[order % 4], "a", &wallet);
+        }
+        let delays = stage.delays_until_answered(&clients)?;
+        ensure(delays < 400, (declined_every, delays))?;
+        stage.audit(&clients, 2_000 - 2_000 / declined_every)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn sales_on_other_trains_share_a_round_with_those_on_a_hot_one() -> TestResult {
+    let mut stage = Stage::new()?;
+    let (client, rival) = (stage.connect("s0b")?, stage.connect("s2a")?);
+    for order in 0..1_000 {
+        stage.sell(client, &if order % 2 == 0 { "a".into() } else { format!("t{order}") }, "wallet:{b}");
+    }
+    for _ in 0..300 {
+        stage.sessions.send(rival, "INCR train:{a}\r\n");
+        stage.run(LINK_MS)?;
+    }
+    let (answered, drawn) = (stage.seats(client).len(), stage.ask("INCRBY train:{a} 0")?);
+    ensure(answered == 1_000 && drawn == ":800", (answered, drawn))
+}
+
+#[test]
+fn sales_keep_their_order_whenever_a_leader_dies() -> TestResult {
+    for (victim, delays) in
+        ["s2a", "s0a"].into_iter().flat_map(|victim| (0..48).step_by(2).map(move |at| (victim, at)))
+    {
+        let mut stage = Stage::new()?;
+        let clients = [stage.connect("s1b")?, stage.connect("s1c")?];
+        (0..600).for_each(|order| stage.sell(clients[order % 2], "a", "wallet:{b}"));
+        stage.run(delays * LINK_MS)?;
+        stage.cluster.world.crash(node(victim)?, 0);
+        stage.delays_until_answered(&clients)?;
+        let sold = clients.iter().flat_map(|&client| stage.seats(client)).filter(|&seat| seat > 0).count();
+        stage.audit(&clients, sold)?;
+        let left = stage.ask("INCRBY wallet:{b} 0")?;
+        ensure(left == format!(":{}", 1_000_000 - sold) && sold > 500, (victim, delays, sold, left))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_failed_shard_locks_no_train_of_a_healthy_one() -> TestResult {
+    let mut was_partial = false;
+    for delays in 0..16 {
+        let mut stage = Stage::new()?;
+        let client = stage.connect("s1b")?;
+        for tag in ["b", "a", "b", "a"] {
+            stage.sell(client, tag, if tag == "a" { "wallet:{c}" } else { "wallet:{b}" });
+        }
+        stage.run(delays * LINK_MS)?;
+        for name in ["s2a", "s2b", "s2c"] {
+            stage.cluster.world.pause(node(name)?, 2_000_000);
+        }
+        stage.run(700)?;
+        let meanwhile = stage.ask("INCRBY train:{b} 0")?;
+        ensure(meanwhile.starts_with(':'), (delays, meanwhile))?;
+        stage.run(4_000)?;
+        let seats = stage.seats(client);
+        let told = [0, 1].map(|at| format!(":{}", seats[at].max(seats[at + 2])));
+        ensure(
+            told == [stage.ask("INCRBY train:{b} 0")?, stage.ask("INCRBY train:{a} 0")?],
+            (delays, &seats),
+        )?;
+        was_partial |= seats == [0, 1, 0, 2];
+    }
+    ensure(was_partial, "nothing was withdrawn")
+}
+
+#[test]
+fn nodes_of_level_3_are_sent_no_batch_of_runs() -> TestResult {
+    for (level, has_batch) in [(Level::OLDEST, false), (Level::DATABASES, true)] {
+        let mut stage = Stage::at(level)?;
+        let client = stage.connect("s0b")?;
+        (0..10).for_each(|_| stage.sell(client, "a", "wallet:{b}"));
+        stage.delays_until_answered(&[client])?;
+        stage.cluster.run(0)?;
+        ensure(stage.cluster.lines.iter().any(|line| line.text.contains("Batch(")) == has_batch, level)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_members_token_answers_a_resend_that_travels_alone() -> TestResult {
+    let block = |n| {
+        format!(
+            "MULTI\r\nONCE {n} SENT 1000\r\nINCR b\r\nEVAL \"return redis.call('INCR', 'a')\" 0\r\nINCR c\r\nEXEC\r\n"
+        )
+    };
+    let mut stage = Stage::new()?;
+    let (first, second) = (stage.connect("s0b")?, stage.connect("s2b")?);
+    stage.sessions.send(first, &(block(1) + &block(2)));
+    stage.run(100 * LINK_MS)?;
+    stage.sessions.send(second, &block(2));
+    stage.run(100 * LINK_MS)?;
+    let last =
+        [first, second].map(|client| stage.sessions.replies(client).last().map(|reply| &reply.text[..]));
+    ensure(last == [Some("*4 +OK :2 :2 :2"); 2], last)
+}
+
+/// The last member fails, or is certain to be stale. Neither keeps the first from taking effect.
+#[test]
+fn a_batch_starts_no_write_without_a_token_that_has_waited_too_long() -> TestResult {
+    for script in [
+        "redis.call('GET', 'a') redis.call('GET', 'c') error('no')",
+        "redis.call('SETEX', '{b}2', 9, 1) return redis.call('TTL', '{b}2')",
+    ] {
+        let mut stage = Stage::new()?;
+        let client = stage.sessions.connect_behind_proxy(&stage.cluster.world, node("s0b")?);
+        stage.sessions.send(client, &format!("BLPOP none 3\r\nINCR b\r\nEVAL \"{script}\" 0\r\n"));
+        stage.run(5_000)?;
+        let count = stage.ask("INCRBY b 0")?;
+        ensure(count == ":0" && stage.sessions.replies(client).len() == 3, (count, script))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wallet_that_is_filled_after_its_decline_was_foreseen_gives_no_error() -> TestResult {
+    let mut outcomes = BTreeSet::new();
+    for delays in 0..16 {
+        let mut stage = Stage::new()?;
+        let (client, other) = (stage.connect("s1b")?, stage.connect("s0a")?);
+        ["wallet:{b}", "empty:{b}"].iter().for_each(|wallet| stage.sell(client, "a", wallet));
+        stage.delays_until_answered(&[client])?;
+        ["wallet:{b}", "empty:{b}", "wallet:{b}"].iter().for_each(|wallet| stage.sell(client, "a", wallet));
+        stage.run(delays * LINK_MS)?;
+        stage.sessions.send(other, "SET empty:{b} 1\r\n");
+        stage.delays_until_answered(&[client])?;
+        outcomes.insert(stage.sessions.replies(client)[4 * REPLIES - 1].text[..9].to_owned());
+    }
+    ensure(outcomes.iter().eq(["*2 +OK :3", "-DECLINED"]), outcomes)
+}
+
+#[test]
+fn no_session_run_with_sales_fails() {
+    let seeds = FIRST_SALES_SEED..FIRST_SALES_SEED + 12;
+    let summary = skein_sim::sweep(seeds, 4.try_into().unwrap(), skein_sim::run_sessions, |_| {});
+    assert_eq!(summary.failures, []);
+}
