@@ -191,6 +191,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Full disks](full-disks.md)
 - [Cheaper lookups](lookups.md)
 - [What a booking costs below the replica](below-the-replica.md)
+- [Cheaper appliers, which still reach their own verdicts](cheaper-appliers.md)
 - [The log on disk, and sharing a disk](log-on-disk.md)
 - [Stalls of the disk in long runs](long-runs.md)
 - [Keeping a damaged copy](quarantine.md)

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
-use skein_data::{Key, Op, Part, Record, Space, View, Warm, Write};
+use skein_data::{Key, Op, Part, PlainRun, Record, Space, View, Warm, Write};
 use skein_env::mpsc;
 use skein_env::thread;
 use skein_protocol::{Checkpoint, Delivery, Index, OriginTag, Running, Stretch};
@@ -26,6 +26,12 @@ const BATCHING_DELAY: Duration = Duration::from_millis(32);
 
 /// More would save no time, and the leader keeps their writes in memory meanwhile.
 pub(super) const FULL_BATCH: usize = 192;
+
+/// The lines that a run of more plain parts reads would have left the processor's cache before it writes them.
+const MAX_RUN: usize = 32;
+
+/// A delivery is warmed this many before it joins a run.
+const WARMED_AHEAD: usize = 6;
 
 /// Small entries can make large writes. This bounds the memory that they take.
 const DIRTY_BYTES: u64 = 128 << 20;
@@ -160,24 +166,58 @@ impl Applier<'_> {
 
     /// Returns whether one of the deliveries removed all keys, or `None` if a snapshot has replaced the store meanwhile.
     fn apply(&mut self, deliveries: &[Delivery]) -> Option<bool> {
-        let (store, mut flushed) = (self.store, false);
-        let batch = Batch { store, unread: Cell::new(deliveries), gave_up: Cell::new(false) };
-        let mut left = deliveries;
-        for some in deliveries.chunks(PREFETCHED_PARTS) {
-            warm(some);
-            let parts: Vec<_> = some.iter().map(|delivery| delivery.proposed.part.unpack()).collect();
-            let read = parts.iter().flat_map(Part::lookups).map(|(_, key)| key);
-            let set = parts.iter().flat_map(|part| &part.steps).filter(|step| matches!(step.op, Op::Set(_)));
-            store.reader.prefetch(read, set.map(|step| &step.key));
-            for (delivery, part) in some.iter().zip(&parts) {
-                let writes = self.replay(left, part, &batch)?;
-                left = &left[1..];
-                flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
-                self.prefetch_many(&writes);
-                self.writer.write(writes);
-                if let Some(walk) = part.takes_snapshot() {
-                    store.key_snapshots.take(delivery.id, walk.database, &store.reader);
-                }
+        let batch = Batch { store: self.store, unread: Cell::new(deliveries), gave_up: Cell::new(false) };
+        let (mut left, mut flushed) = (deliveries, false);
+        while !left.is_empty() {
+            let (applied, others) = self.apply_plain(left);
+            left = &left[applied..];
+            for _ in 0..others.div_ceil(PREFETCHED_PARTS) {
+                flushed |= self.apply_some(&mut left, &batch)?;
+            }
+        }
+        Some(flushed)
+    }
+
+    /// Applies the first deliveries as a [`PlainRun`]. Returns how many, and how many of the next must be replayed one by one.
+    fn apply_plain(&mut self, deliveries: &[Delivery]) -> (usize, usize) {
+        if self.records.is_some() || self.force_apply.skipped().next().is_some() {
+            return (0, deliveries.len());
+        }
+        let deliveries = &deliveries[..deliveries.len().min(MAX_RUN)];
+        let mut run = PlainRun::with_capacity(deliveries.len());
+        warm(&deliveries[..deliveries.len().min(WARMED_AHEAD)]);
+        for (at, delivery) in deliveries.iter().enumerate() {
+            warm(deliveries.get(at + WARMED_AHEAD..=at + WARMED_AHEAD).unwrap_or_default());
+            if !delivery.join(&mut run) {
+                break;
+            }
+        }
+        if run.parts() == 0 {
+            return (0, 1);
+        }
+        run.give(|keys, wanted| self.store.reader.supply(keys, wanted));
+        let applied = run.replay();
+        self.writer.write_run(&run, applied);
+        // Another run would look up the same keys again, and may well stop as soon.
+        (applied, (run.parts() - applied).max(usize::from(applied < deliveries.len())))
+    }
+
+    /// Takes a few deliveries off `left`, and replays them one by one. Returns what [`apply`](Self::apply) does.
+    fn apply_some(&mut self, left: &mut &[Delivery], batch: &Batch) -> Option<bool> {
+        let (store, some, mut flushed) = (self.store, &left[..left.len().min(PREFETCHED_PARTS)], false);
+        warm(some);
+        let parts: Vec<_> = some.iter().map(|delivery| delivery.proposed.part.unpack()).collect();
+        let read = parts.iter().flat_map(Part::lookups).map(|(_, key)| key);
+        let set = parts.iter().flat_map(|part| &part.steps).filter(|step| matches!(step.op, Op::Set(_)));
+        store.reader.prefetch(read, set.map(|step| &step.key));
+        for (delivery, part) in some.iter().zip(&parts) {
+            let writes = self.replay(left, part, batch)?;
+            *left = &left[1..];
+            flushed |= writes.first().is_some_and(|(key, _)| key.space == Space::All);
+            self.prefetch_many(&writes);
+            self.writer.write(writes);
+            if let Some(walk) = part.takes_snapshot() {
+                store.key_snapshots.take(delivery.id, walk.database, &store.reader);
             }
         }
         Some(flushed)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use skein_data::{Change, ControlOp, Part, Scratch, Verdict, View, Write, replay};
+use skein_data::{Change, ControlOp, Decided, Part, PlainRun, Scratch, Verdict, View, Write, replay};
 
 use crate::{Decision, Index, Proposed, TxnId};
 
@@ -19,6 +19,8 @@ pub struct Delivery {
     pub decision: Arc<Decision>,
     /// About how much applying it reads and writes.
     pub cost_bytes: u64,
+    /// This replica has delivered it as the leader, and its data has borne out the vote.
+    pub is_certified: bool,
 }
 
 /// A shard has voted yes on a transaction, and this replica's data gives another verdict.
@@ -34,6 +36,20 @@ impl Delivery {
     /// [Replays](replay) the part against a store that has all earlier deliveries, and returns its writes.
     pub fn apply(&self, store: &impl View) -> Result<Vec<Write>, VerdictMismatch> {
         self.try_apply(&self.proposed.part.unpack(), store).expect("this store gives up no read")
+    }
+
+    /// Adds the part to a run, and returns whether it is [plain](PlainRun::push).
+    #[inline]
+    pub fn join<'a>(&'a self, run: &mut PlainRun<'a>) -> bool {
+        let Self { proposed, decision, is_certified, .. } = self;
+        let decided = Decided {
+            voted: proposed.own_verdict(decision),
+            verdicts: &decision.verdicts,
+            window: &proposed.window,
+            timestamp: decision.timestamp,
+            is_certified: *is_certified,
+        };
+        run.push(proposed.part.bytes(), decided)
     }
 
     /// [What](Change::of) the unpacked part changes by these writes, which the store must not have yet.

@@ -162,7 +162,8 @@ impl TxnTable {
                     self.window.token_clock_ms =
                         self.window.token_clock_ms.max(proposed.window.token_clock_ms);
                     self.end_decided(id, &mut proposed, decision.clone(), fate.take());
-                    deliveries.push(Delivery { id, index: position.index, proposed, decision, cost_bytes });
+                    let (index, is_certified) = (position.index, false);
+                    deliveries.push(Delivery { id, index, proposed, decision, cost_bytes, is_certified });
                 }
                 Entry::Amend(id, part) => {
                     self.open.get_mut(&id).expect("only what is open is amended").part = part;

@@ -9,6 +9,8 @@
 //!
 //! The length is a varint. What is unpacked has passed a checksum first.
 
+use std::io::Cursor;
+
 use lz4_flex::block;
 use smallvec::SmallVec;
 use zstd::zstd_safe::{self, CCtx};
@@ -41,23 +43,20 @@ pub(crate) fn pack(bytes: &[u8], packed: &mut Vec<u8>) {
     packed.extend_from_slice(bytes);
 }
 
-/// Packs more tightly than [`pack`]. It keeps its tables between uses.
+/// Packs more tightly than [`pack`]. It keeps its tables between uses, and has none before the first.
 #[derive(Default)]
-pub(crate) struct TightPacker(CCtx<'static>);
+pub(crate) struct TightPacker(Option<CCtx<'static>>);
 
 impl TightPacker {
     /// The result takes at most one byte more than `bytes`.
     pub fn pack(&mut self, bytes: &[u8]) -> Vec<u8> {
-        let mut packed = vec![ZSTANDARD as u8; 1 + zstd_safe::compress_bound(bytes.len())];
-        let length = self
-            .0
-            .compress(&mut packed[1..], bytes, ZSTANDARD_LEVEL)
-            .expect("there is room for the worst case");
-        if length >= bytes.len() {
-            return [&[0], bytes].concat();
-        }
-        packed.truncate(1 + length);
-        packed
+        let mut packed = Cursor::new(Vec::with_capacity(1 + zstd_safe::compress_bound(bytes.len())));
+        packed.get_mut().push(ZSTANDARD as u8);
+        packed.set_position(1);
+        let context = self.0.get_or_insert_default();
+        let length =
+            context.compress(&mut packed, bytes, ZSTANDARD_LEVEL).expect("there is room for the worst case");
+        if length >= bytes.len() { [&[0], bytes].concat() } else { packed.into_inner() }
     }
 }
 

@@ -9,6 +9,7 @@ mod hashes;
 mod joining;
 mod lifetimes;
 mod msetnx;
+mod plain;
 mod scratch;
 mod steps;
 mod streams;

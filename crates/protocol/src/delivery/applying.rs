@@ -16,16 +16,20 @@ use crate::{Checkpoint, Delivery, Effect, Event, Index, Limits, Position, TimeRe
 
 /// The entries that this leader has logged and the transaction table has not applied yet, already decoded.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct LoggedEntries(VecDeque<(Position, Entry)>);
+pub(crate) struct LoggedEntries {
+    entries: VecDeque<(Position, Entry)>,
+    /// The leader has delivered a part whose vote its data does not bear out. From then on, its store checks every vote again.
+    pub(super) has_doubts: bool,
+}
 
 impl LoggedEntries {
     /// The next entry, if it is in the block at `position`.
     #[inline]
     fn pop_at(&mut self, position: Position) -> Option<Entry> {
-        if let Some((_, Entry::Deliver { decision, .. })) = self.0.get(BATCH / 2) {
+        if let Some((_, Entry::Deliver { decision, .. })) = self.entries.get(BATCH / 2) {
             warm_shared(decision);
         }
-        self.0.pop_front_if(|(at, _)| *at == position).map(|(_, entry)| entry)
+        self.entries.pop_front_if(|(at, _)| *at == position).map(|(_, entry)| entry)
     }
 }
 
@@ -33,14 +37,14 @@ impl Env<'_> {
     /// Appends an entry to the log, and returns its block.
     pub(super) fn log(&mut self, entry: Entry) -> Index {
         let index = self.group.append(&entry, self.cx);
-        self.logged.0.push_back((Position { ballot: self.group.promised(), index }, entry));
+        self.logged.entries.push_back((Position { ballot: self.group.promised(), index }, entry));
         index
     }
 
     /// Appends an entry that must be in one block with the next.
     pub(super) fn log_with_next(&mut self, entry: Entry) {
         let index = self.group.append_to_draft(&entry);
-        self.logged.0.push_back((Position { ballot: self.group.promised(), index }, entry));
+        self.logged.entries.push_back((Position { ballot: self.group.promised(), index }, entry));
     }
 }
 
@@ -157,9 +161,10 @@ impl ApplyQueue {
             }
             let first = deliveries.len();
             let (mut published, state) = (Vec::new(), self.txn_table.shard_state.clone());
-            if logged.0.front().is_some_and(|(first, _)| *first == position) {
+            if logged.entries.front().is_some_and(|(first, _)| *first == position) {
                 let entries = std::iter::from_fn(|| logged.pop_at(position));
                 self.txn_table.absorb(position, entries, &mut deliveries, &mut skipped, &mut published);
+                deliveries[first..].iter_mut().for_each(|it| it.is_certified = !logged.has_doubts);
             } else {
                 let entries = Entry::all_in(log.block(position.index));
                 self.txn_table.absorb(position, entries, &mut deliveries, &mut skipped, &mut published);

@@ -21,6 +21,10 @@ const MAGIC: u64 = u64::from_le_bytes(*b"skeinlg1");
 const WORDS: usize = 10;
 const HEADER_BYTES: usize = WORDS * 8;
 
+/// About the most that a body takes besides its blocks, and a block besides its payload. A buffer that grew would be copied.
+const BODY_BYTES: usize = 1 << 10;
+const BLOCK_HEAD_BYTES: usize = 16;
+
 /// The frame's sequence number, and the range of the log that is live after it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Header {
@@ -88,12 +92,13 @@ pub(super) fn encode<'a>(
     room: &'a mut Room,
     salt: u64,
     header: Header,
-    body: &Body<impl Serialize>,
+    body: &Body<&[Block]>,
     stamp: Stamp,
 ) -> &'a [u8] {
-    let packed = room.packer.pack(
-        &postcard::to_stdvec(&(body, stamp.to_le_bytes(), body.hard.lineage)).expect("a body can be encoded"),
-    );
+    let blocks_bytes: usize = body.blocks.iter().map(|block| block.payload.len() + BLOCK_HEAD_BYTES).sum();
+    let mut plain = Vec::with_capacity(blocks_bytes + BODY_BYTES);
+    skein_data::encode(&(body, stamp.to_le_bytes(), body.hard.lineage), &mut plain);
+    let packed = room.packer.pack(&plain);
     let (body_bytes, body_checksum) = (packed.len(), xxh3_64_with_seed(&packed, salt));
     let pages = room.pages.get(sector::room_for(HEADER_BYTES + body_bytes));
     pages[HEADER_BYTES..][..body_bytes].copy_from_slice(&packed);

@@ -25,7 +25,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use skein_format::{Block, Epoch, HardState, Origin, Position, Save, Stored};
+use skein_format::{Epoch, HardState, Origin, Position, Save, Stored};
 use skein_seal::{NO_STAMP, Seal, Stamp};
 
 use self::frame::{Body, Header, Room};
@@ -72,7 +72,7 @@ impl Log {
     /// Makes a log without blocks in an empty folder.
     pub(crate) fn create(folder: &Path, label: &Label, hard: HardState) -> Result<(), Error> {
         let (salt, segment) = Pool::create(folder, label)?;
-        let body = Body { hard, base: Position::default(), after_index: 0, blocks: Vec::<Block>::new() };
+        let body = Body { hard, base: Position::default(), after_index: 0, blocks: &[][..] };
         segment.write(0, frame::encode(&mut Room::default(), salt, Header::default(), &body, NO_STAMP))
     }
 
@@ -117,7 +117,7 @@ impl Log {
             return Err(Error::Io { path: self.pool.folder.path().to_owned(), source });
         }
         let header = self.next_header(save);
-        let blocks = &save.blocks;
+        let blocks = &save.blocks[..];
         let body = Body { hard: save.hard, base: save.base, after_index: save.after.index, blocks };
         let mut buffer = std::mem::take(&mut self.buffer);
         let stamp = self.stamp_offset.wrapping_add(header.number);

@@ -7,6 +7,8 @@ use skein_env::sim::{Disk, Fill};
 use skein_format::{Ballot, HardState, Position};
 use tempfile::TempDir;
 
+use skein_format::Block;
+
 use super::*;
 use crate::files::PAGE_BYTES;
 

@@ -181,9 +181,14 @@ pub(super) fn take_row<'a>(rows: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> 
 
 /// Appends a record to `bytes`. The deadline comes first, so that a compaction need decode nothing else.
 pub(super) fn encode_record(record: &Record, bytes: &mut Vec<u8>) {
-    let Record { value, version, deadline_ms } = record;
-    skein_data::encode(&(deadline_ms, version), bytes);
-    value.encode(bytes);
+    encode_header((record.deadline_ms, record.version), bytes);
+    record.value.encode(bytes);
+}
+
+/// Appends what comes before a record's value.
+#[inline]
+pub(super) fn encode_header(header: (Option<u64>, Version), bytes: &mut Vec<u8>) {
+    skein_data::encode(&header, bytes);
 }
 
 pub(super) fn decode_record(bytes: &[u8], folder: &Path) -> Result<Option<Record>, Error> {

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::burst::Burst;
 use super::encoding::{self, TOMBSTONE};
-use super::memtable::RecentKeys;
+use super::memtable::{Miss, RecentKeys};
 use super::shared::Store;
 use super::table::{LookupError, ReadMode, Skipped};
 use crate::Error;
@@ -86,7 +86,7 @@ impl Reader {
     /// A lookup spends most of its time on cache misses, each of which shows where the next will be. Here some dozens
     /// of keys take each of those steps together. It changes nothing, and never waits for the disk.
     pub fn prefetch<'a>(&self, read: impl Iterator<Item = &'a Key>, written: impl Iterator<Item = &'a Key>) {
-        let Store { memtable, versions, .. } = &*self.store;
+        let memtable = &self.store.memtable;
         let (mut hints, mut recent) = (SmallVec::<[_; MAX_PREFETCHED]>::new(), RecentKeys::default());
         Burst::of(|burst| {
             for key in read.take(MAX_PREFETCHED) {
@@ -98,14 +98,19 @@ impl Reader {
                 .take(MAX_PREFETCHED)
                 .for_each(|key| _ = memtable.prefetch_indexes(key, &mut recent, burst));
         });
-        let (manifest, mut on_disk) = (versions.peek(), SmallVec::<[_; MAX_PREFETCHED]>::new());
+        let mut missed = SmallVec::<[_; MAX_PREFETCHED]>::new();
+        Burst::of(|burst| missed.extend(hints.drain(..).filter_map(|hint| hint.prefetch_row(burst))));
+        self.prefetch_on_disk(missed.into_iter());
+    }
+
+    /// Prefetches the filters and the hash indexes for keys that are not in memory.
+    pub(super) fn prefetch_on_disk<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+        let (manifest, mut on_disk) = (self.store.versions.peek(), SmallVec::<[_; MAX_PREFETCHED]>::new());
         Burst::of(|burst| {
-            for hint in hints.drain(..) {
-                if let Some(key) = hint.prefetch_row(burst) {
-                    let hash = encoding::key_hash(&key.name, manifest.seed);
-                    manifest.groups(key.section()).iter().for_each(|group| group.prefetch(hash, burst));
-                    on_disk.push((key, hash));
-                }
+            for key in keys {
+                let hash = encoding::key_hash(&key.name, manifest.seed);
+                manifest.groups(key.section()).iter().for_each(|group| group.prefetch(hash, burst));
+                on_disk.push((key, hash));
             }
         });
         Burst::of(|burst| {
@@ -173,21 +178,29 @@ impl Reader {
     }
 
     fn look<T>(&self, key: &Key, mode: ReadMode, read: impl Fn(&[u8]) -> T) -> Result<T, LookupError> {
-        let Store { memtable, versions, .. } = &*self.store;
         // Read the memtable first: a flush publishes its runs before it drops its memtable.
-        memtable.get(key, |value| mode.allows(value.len()).map(|()| read(value))).unwrap_or_else(|miss| {
-            let manifest = versions.peek();
-            let found = manifest.find(key, u64::MAX, mode, |value| {
-                memtable.fill(&miss, value);
-                read(value)
-            })?;
-            Ok(found.unwrap_or_else(|absence| {
-                // Most absent keys are about to be written, and would only push other rows out.
-                if absence.took_reads {
-                    memtable.fill(&miss, TOMBSTONE);
-                }
-                read(TOMBSTONE)
-            }))
-        })
+        let in_memory = self.store.memtable.get(key, |value| mode.allows(value.len()).map(|()| read(value)));
+        in_memory.unwrap_or_else(|miss| self.look_on_disk(&miss, mode, read))
+    }
+
+    #[inline]
+    pub(super) fn look_on_disk<T>(
+        &self,
+        miss: &Miss,
+        mode: ReadMode,
+        mut read: impl FnMut(&[u8]) -> T,
+    ) -> Result<T, LookupError> {
+        let Store { memtable, versions, .. } = &*self.store;
+        let found = versions.peek().find(miss.key(), u64::MAX, mode, |value| {
+            memtable.fill(miss, value);
+            read(value)
+        })?;
+        Ok(found.unwrap_or_else(|absence| {
+            // Most absent keys are about to be written, and would only push other rows out.
+            if absence.took_reads {
+                memtable.fill(miss, TOMBSTONE);
+            }
+            read(TOMBSTONE)
+        }))
     }
 }

@@ -13,6 +13,7 @@ pub(crate) mod memory;
 pub(crate) mod offers;
 mod order;
 mod owners;
+pub(crate) mod plain;
 mod procedures;
 pub(crate) mod replication;
 mod rosters;

@@ -236,10 +236,12 @@ impl World {
     ) -> CheckResult {
         let (number, true_wall_us) = (self.number(node), self.true_wall_us());
         let Some(process) = &mut self.machines[number].process else { return Ok(()) };
-        for delivery in deliveries {
+        let mut runs = crate::check::plain::PlainRuns::default();
+        for (at, delivery) in deliveries.iter().enumerate() {
             let is_first =
                 self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
             let writes = self.checkers.verdicts.apply(node, delivery, &mut process.store)?;
+            runs.check(&deliveries[at..], &writes, &process.store.data)?;
             self.checkers.lifetimes.on_stored(node.shard, &writes);
             if is_first && self.storage.is_some() {
                 crate::check::scratch::check(delivery, &process.store.data, &writes, index as usize)?;
@@ -258,6 +260,9 @@ impl World {
                 }
             }
             process.store.write(writes);
+            if is_first {
+                crate::check::plain::check_contradiction(delivery, &process.store.data)?;
+            }
             if let Some(snapshot) = process.key_snapshots.get_mut(&delivery.id) {
                 *snapshot = Some(process.store.data.clone());
             }

@@ -2,6 +2,8 @@
 //!
 //! Keys are spread over stripes, each behind a lock of its own that is held for one lookup at a time.
 
+mod batch;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, Hasher};
 use std::mem;
@@ -75,6 +77,12 @@ pub(super) struct Miss<'a> {
     departures: u64,
 }
 
+impl<'a> Miss<'a> {
+    pub fn key(&self) -> &'a Key {
+        self.key.key
+    }
+}
+
 /// The stripe and hash of a key, carried from one step of prefetching to the next.
 pub(super) struct PrefetchHint<'a> {
     key: Hashed<'a>,
@@ -141,12 +149,7 @@ impl Memtable {
     pub fn get<'a, T>(&'a self, key: &'a Key, read: impl FnOnce(&[u8]) -> T) -> Result<T, Miss<'a>> {
         let (key, stripe) = self.locate(key);
         let layers = &mut *stripe.0.lock();
-        if is_cached(key.key.space)
-            && let Some(value) = layers.cache.get(key)
-        {
-            return Ok(read(value));
-        }
-        layers.written(key).map(read).ok_or(Miss { key, stripe, departures: layers.departures })
+        layers.get(key, read).ok_or(Miss { key, stripe, departures: layers.departures })
     }
 
     /// The same, but only if the key is written and not flushed yet.
@@ -205,17 +208,8 @@ impl Memtable {
             index_bytes = 2 * size_of::<(Blob, u64)>() + key.name.len();
         }
         let (key, stripe) = self.locate(key);
-        let layers = &mut *stripe.0.lock();
-        let before = layers.active.bytes();
-        let value = layers.active.put(key, sequence, |buffer| {
-            if let Some(record) = record {
-                encoding::encode_record(record, buffer);
-            }
-        });
-        if is_cached(key.key.space) {
-            layers.cache.update(key, value);
-        }
-        layers.active.bytes() - before + index_bytes
+        let encode = |buffer: &mut _| record.into_iter().for_each(|it| encoding::encode_record(it, buffer));
+        stripe.0.lock().put(key, sequence, encode) + index_bytes
     }
 
     /// Removes all keys of these databases but the tokens.
@@ -368,6 +362,27 @@ fn stripe_of(hash: u64) -> usize {
 }
 
 impl Layers {
+    #[inline]
+    fn get<T>(&mut self, key: Hashed<'_>, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        if is_cached(key.key.space)
+            && let Some(value) = self.cache.get(key)
+        {
+            return Some(read(value));
+        }
+        self.written(key).map(read)
+    }
+
+    /// Sets the key to whatever `encode` appends. Returns the memory that this took.
+    #[inline]
+    fn put(&mut self, key: Hashed<'_>, sequence: u64, encode: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let before = self.active.bytes();
+        let value = self.active.put(key, sequence, encode);
+        if is_cached(key.key.space) {
+            self.cache.update(key, value);
+        }
+        self.active.bytes() - before
+    }
+
     #[inline]
     fn written(&self, key: Hashed<'_>) -> Option<&[u8]> {
         let is_hidden = |rows: &Rows| rows.flushed.empties(key.key.section());
