@@ -18,10 +18,12 @@ pub struct StoreStatus {
     pub keys: u64,
     /// The sorted runs that those are in.
     pub runs: u64,
-    /// Those of the runs that have no filter, so that a lookup of a missing key asks each.
+    /// Those of the runs that share no filter, so that a lookup of a missing key asks each.
     pub unfiltered_runs: u64,
     /// The size of the hash indexes that are not in memory.
     pub index_bytes_on_disk: u64,
+    /// The size of the filters of the tables that have neither in memory, so that any lookup there costs a read.
+    pub filter_bytes_on_disk: u64,
     /// The memory that its tables take.
     pub memory_bytes: u64,
     /// How often it has read a table since the node started, from the page cache or the disk.

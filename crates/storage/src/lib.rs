@@ -49,5 +49,5 @@ pub use quarantine::{Quarantine, Quarantined};
 pub use reserve::Reserve;
 pub use store::{
     Census, Direction, KeySnapshot, LocalTables, MAX_PATCH_BYTES, Pinned, Reader, Repairs, Skipped,
-    StagedSnapshot, Writer, parity_counterpart,
+    StagedSnapshot, Writer, last_filter_word, parity_counterpart,
 };

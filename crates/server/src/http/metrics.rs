@@ -256,7 +256,7 @@ fn gauges(
     ]
 }
 
-fn store_gauges(store: &StoreStatus) -> [Sample; 5] {
+fn store_gauges(store: &StoreStatus) -> [Sample; 6] {
     [
         ("skein_store_keys", "Keys in the store's tables, with their former versions.", store.keys),
         ("skein_store_runs", "The sorted runs that those are in.", store.runs),
@@ -269,6 +269,11 @@ fn store_gauges(store: &StoreStatus) -> [Sample; 5] {
             "skein_store_index_on_disk_bytes",
             "The size of the hash indexes that are not in memory.",
             store.index_bytes_on_disk,
+        ),
+        (
+            "skein_store_filters_on_disk_bytes",
+            "The size of the filters that have no room in memory.",
+            store.filter_bytes_on_disk,
         ),
         ("skein_store_memory_bytes", "The memory that the store's tables take.", store.memory_bytes),
     ]

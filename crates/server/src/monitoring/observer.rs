@@ -105,9 +105,18 @@ impl Observer {
 
     /// `None` until the store has been opened.
     pub fn store_status(&self) -> Option<StoreStatus> {
-        let Census { keys, runs, unfiltered_runs, index_bytes_on_disk, memory_bytes, read_calls } =
-            self.store.get()?.census();
-        Some(StoreStatus { keys, runs, unfiltered_runs, index_bytes_on_disk, memory_bytes, read_calls })
+        let census = self.store.get()?.census();
+        let Census { keys, runs, unfiltered_runs, memory_bytes, read_calls, .. } = census;
+        let Census { index_bytes_on_disk, filter_bytes_on_disk, .. } = census;
+        Some(StoreStatus {
+            keys,
+            runs,
+            unfiltered_runs,
+            index_bytes_on_disk,
+            filter_bytes_on_disk,
+            memory_bytes,
+            read_calls,
+        })
     }
 
     /// The node's current status.

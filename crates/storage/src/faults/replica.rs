@@ -17,6 +17,8 @@ use crate::{DataDir, Error, Loaded, Log, Reader, Writer};
 const BLOCKS: u64 = 60;
 /// After this many starts the faults stop, and the replica must come to the end of the history.
 const FAULTY_STARTS: u32 = 30;
+/// Some tables then have only their filters in memory, and some nothing.
+const SCARCE_BYTES: u64 = 500;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// One life of a process.
@@ -105,7 +107,7 @@ pub fn run(seed: u64) -> Tally {
         disk,
         history: History::new(BLOCKS, &mut rng),
         peer: Process::start(&open(&intact_disk).unwrap(), 1 << 20).unwrap().0,
-        memory_bytes: rng.choice([0, 1 << 20]).unwrap(),
+        memory_bytes: rng.choice([0, SCARCE_BYTES, 1 << 20]).unwrap(),
         rng,
         rot,
         is_deceitful,

@@ -1,13 +1,12 @@
 //! Counts that tell what a lookup costs.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use skein_data::Space;
 
 use super::encoding::SECTIONS;
 use super::reader::Reader;
-use super::table::{Residence, Table};
+use super::table::Residence;
 
 /// The shape of a store's tables.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,10 +15,12 @@ pub struct Census {
     pub keys: u64,
     /// The runs that those are in.
     pub runs: u64,
-    /// Those of the runs that no filter spares a lookup.
+    /// Those of the runs that share no filter, so that a lookup asks each.
     pub unfiltered_runs: u64,
     /// The size of all hash indexes that are not in memory.
     pub index_bytes_on_disk: u64,
+    /// The size of the filters of the tables that have neither in memory.
+    pub filter_bytes_on_disk: u64,
     /// The memory that tables take.
     pub memory_bytes: u64,
     /// How often a table's file has been read since the store was opened, for whatever purpose.
@@ -32,13 +33,16 @@ impl Reader {
         let manifest = self.store.versions.manifest();
         let of_keys = SECTIONS.into_iter().filter(|section| section.space == Space::Data);
         let runs = of_keys.flat_map(|section| manifest.runs(section));
-        let index_on_disk =
-            |table: &Arc<Table>| table.bytes_at(Residence::Index) - table.bytes_at(table.residence());
+        let on_disk = |residence| {
+            let lacking = manifest.tables().filter(|table| table.residence() < residence);
+            lacking.map(|table| table.bytes_at(residence)).sum()
+        };
         Census {
             keys: runs.clone().flat_map(|run| &run.tables).map(|table| u64::from(table.metadata.rows)).sum(),
             runs: runs.clone().count() as u64,
             unfiltered_runs: runs.filter(|run| run.member().is_none()).count() as u64,
-            index_bytes_on_disk: manifest.tables().map(index_on_disk).sum(),
+            index_bytes_on_disk: on_disk(Residence::Index),
+            filter_bytes_on_disk: on_disk(Residence::Filter),
             memory_bytes: self.store.file_manager.budget.used_bytes(),
             read_calls: self.store.file_manager.read_calls.load(Relaxed),
         }

@@ -67,14 +67,14 @@ pub use self::repair::{MAX_PATCH_BYTES, Repairs};
 use self::shared::Store;
 pub use self::snapshot::{LocalTables, StagedSnapshot};
 use self::table::FileManager;
-pub use self::table::{Direction, Skipped, parity_counterpart};
+pub use self::table::{Direction, Skipped, last_filter_word, parity_counterpart};
 use self::version_set::{Listener, VersionSet};
 use crate::error::{At, Error};
 use crate::folder::OwnFolder;
 use crate::label::{Label, OwnLabel};
 
-/// The parts of the memory budget, as divisors, that go to cached rows and to filters. The rest is for the
-/// tables' hash indexes. Their blocks are cached by the operating system.
+/// The parts of the memory budget, as divisors, that go to cached rows and to shared filters. The rest is for the
+/// tables' own filters and hash indexes. Their blocks are cached by the operating system.
 const ROW_CACHE_SHARE: u64 = 8;
 const FILTER_SHARE: u64 = 16;
 
@@ -185,11 +185,7 @@ impl Writer {
     /// Returns at once, unless two earlier checkpoints are still being saved.
     pub fn checkpoint(&mut self, checkpoint: Checkpoint) {
         let Store { memtable, versions, file_manager, .. } = &*self.store;
-        if versions.is_behind() {
-            file_manager.rate_limiter.unthrottle();
-        } else {
-            file_manager.rate_limiter.follow(self.dirty_bytes, self.dirty_since.elapsed());
-        }
+        file_manager.rate_limiter.follow(self.dirty_bytes, self.dirty_since.elapsed(), versions.haste());
         let began = Instant::now();
         versions.wait_for_room();
         if began.elapsed().as_millis() > 0 {

@@ -20,12 +20,13 @@ use skein_data::Space;
 use super::filter::Group;
 
 const GROWTH: u64 = 6;
-const GROWTH_WITH_FILTERS: u64 = 16;
+const GROWTH_WITH_FILTERS: u64 = 8;
 /// With more filters than this in a space, the runs of the oldest two are compacted.
 pub(super) const FILTERS: usize = if cfg!(test) { 2 } else { 4 };
 /// Run sizes that rise slowly and steadily would never trigger a tiered compaction. At this many runs the newest are
 /// compacted anyway.
 pub(super) const BACKLOG_LIMIT: usize = 24;
+const HASTE_STEP: usize = 4;
 
 /// Whether the space is mostly read a key at a time. Reading a range costs a search in every run, and no filter helps it.
 pub(super) fn wants_filters(space: Space) -> bool {
@@ -43,6 +44,15 @@ pub(super) fn growth(space: Space) -> u64 {
 pub(super) fn backlog(groups: &[Group]) -> usize {
     let filters = groups.iter().filter(|group| group.has_filter()).count();
     usize::max(groups.len() - filters, filters * BACKLOG_LIMIT / (2 * FILTERS))
+}
+
+/// How many times faster than usual compactions go at this [`backlog`]. A jump to full speed would crowd out the log's saves, so it doubles
+/// in steps. It has no limit well before writes stall.
+pub(super) fn haste(backlog: usize) -> f64 {
+    match backlog.saturating_sub(BACKLOG_LIMIT - HASTE_STEP).div_ceil(HASTE_STEP) {
+        steps @ ..=4 => f64::from(1 << steps),
+        _ => f64::INFINITY,
+    }
 }
 
 /// What the policy needs to know of a [`Group`].
@@ -119,15 +129,23 @@ mod tests {
     }
 
     #[test]
-    fn with_filters_they_are_rewritten_less_than_twice() {
-        for (gigabytes, bound) in [(16, 2.0), (30, 2.6), (100, 3.0)] {
+    fn with_filters_they_are_rewritten_about_twice() {
+        for (gigabytes, bound, runs) in [(16, 2.6, 9), (33, 2.9, 12), (100, 3.8, 17)] {
             let (amplification, most) =
                 grow(GROWTH_WITH_FILTERS, std::iter::repeat_n(filtered(1 << 30), gigabytes));
             assert!(
-                amplification <= bound && most <= BACKLOG_LIMIT + FILTERS,
+                amplification <= bound && most <= runs + FILTERS + 1,
                 "{amplification} times, {most} groups"
             );
         }
+    }
+
+    #[test]
+    fn haste_doubles_in_steps_and_then_has_no_limit() {
+        assert_eq!(
+            [0, 20, 21, 24, 25, 29, 36, 37].map(haste),
+            [1.0, 1.0, 2.0, 2.0, 4.0, 8.0, 16.0, f64::INFINITY]
+        );
     }
 
     #[test]

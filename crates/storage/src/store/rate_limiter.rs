@@ -3,7 +3,7 @@
 //! The disk serves requests in turn, so the log's saves wait behind whatever else is queued. Replicas under
 //! like loads reach their checkpoints together, and if they share a disk and all write at full speed, every
 //! commit on it stalls. So background work goes only a few times as fast as data arrives, which spreads it
-//! over the time that there is, and goes at full speed only when it has fallen behind.
+//! over the time that there is, and goes faster only as it falls behind.
 
 use skein_env::sync::{Condvar, Mutex};
 use skein_env::time::{Duration, Instant};
@@ -33,6 +33,8 @@ pub(super) struct RateLimiter {
 struct Limit {
     /// How fast the store is written to.
     bytes_per_s: f64,
+    /// Multiplies the limit.
+    haste: f64,
     urgency: Urgency,
 }
 
@@ -44,26 +46,26 @@ impl Limit {
             Urgency::Wasteful => (8.0, 24e6),
             Urgency::Idle => (3.0, 200e6),
         };
-        f64::max(headroom * self.bytes_per_s, least)
+        self.haste * f64::max(headroom * self.bytes_per_s, least)
     }
 }
 
 impl RateLimiter {
     pub fn new() -> Self {
         Self {
-            limit: Mutex::new(Limit { bytes_per_s: 0.0, urgency: Urgency::Routine }),
+            limit: Mutex::new(Limit { bytes_per_s: 0.0, haste: 1.0, urgency: Urgency::Routine }),
             changed: Condvar::new(),
         }
     }
 
-    /// Sets the rate for a store that has taken in `bytes` over `time`.
-    pub fn follow(&self, bytes: u64, time: Duration) {
-        self.set(bytes as f64 / time.as_secs_f64());
+    /// Sets the rate for a store that has taken in `bytes` over `time`, and multiplies it by `haste`.
+    pub fn follow(&self, bytes: u64, time: Duration, haste: f64) {
+        self.set(bytes as f64 / time.as_secs_f64(), haste);
     }
 
     /// Lifts the limit, until the next [`follow`](Self::follow).
     pub fn unthrottle(&self) {
-        self.set(f64::INFINITY);
+        self.set(0.0, f64::INFINITY);
     }
 
     pub fn set_urgency(&self, urgency: Urgency) {
@@ -89,8 +91,9 @@ impl RateLimiter {
         }
     }
 
-    fn set(&self, bytes_per_s: f64) {
-        self.limit.lock().bytes_per_s = bytes_per_s;
+    fn set(&self, bytes_per_s: f64, haste: f64) {
+        let limit = &mut *self.limit.lock();
+        (limit.bytes_per_s, limit.haste) = (bytes_per_s, haste);
         self.changed.notify_all();
     }
 }

@@ -94,14 +94,11 @@ impl VersionSet {
         self.manifest.load()
     }
 
-    /// Whether the last checkpoint is not durable yet, or runs are piling up.
-    pub fn is_behind(&self) -> bool {
-        let flushing = !self.work.lock().pending.is_empty();
-        let manifest = self.manifest();
-        flushing
-            || manifest
-                .used_sections()
-                .any(|section| policy::backlog(manifest.groups(section)) > policy::BACKLOG_LIMIT)
+    /// How many times faster than usual the store should write. There is no limit if the last checkpoint is not durable yet.
+    pub fn haste(&self) -> f64 {
+        let (is_flushing, manifest) = (!self.work.lock().pending.is_empty(), self.manifest());
+        let backlog = manifest.used_sections().map(|section| policy::backlog(manifest.groups(section))).max();
+        if is_flushing { f64::INFINITY } else { policy::haste(backlog.unwrap_or(0)) }
     }
 
     pub fn wait_for_room(&self) {

@@ -83,6 +83,7 @@ mod stalls;
 mod streams;
 mod succession;
 mod surges;
+mod table_filters;
 mod throttle;
 mod time;
 mod time_races;

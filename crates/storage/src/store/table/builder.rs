@@ -8,7 +8,7 @@ use skein_env::fs::File;
 use skein_env::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{Table, TableFile, TableMetadata, block_checksum, footer, hash_index, parity};
+use super::{Table, TableFile, TableMetadata, block_checksum, filter, footer, hash_index, parity};
 use crate::compression;
 use crate::error::{At, Error};
 use crate::store::encoding::{self, SortKey, SortPrefix};
@@ -125,6 +125,7 @@ impl Builder {
             self.buffer.extend_from_slice(&bucket.0);
             self.write_if_due()?;
         }
+        self.buffer.extend_from_slice(&filter::seal(self.salt, &buckets));
         let label = self.file.file_manager.label.get();
         self.parity.update(&self.buffer);
         let parity = std::mem::take(&mut self.parity).finish();

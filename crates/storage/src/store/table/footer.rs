@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use skein_env::fs::File;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{TableFile, TableMetadata, parity};
+use super::{TableFile, TableMetadata, filter, parity};
 use crate::error::{At, Error};
 use crate::files::{self, PAGE_BYTES};
 use crate::label::Label;
@@ -101,18 +101,29 @@ pub(super) fn read_ends(
 /// For tests that need damage which only a peer can repair: the other byte of a table's `file` that they must change with the one at
 /// `offset`. That is a byte of the parity for a byte that it covers, and the reverse.
 pub fn parity_counterpart(file: &[u8], offset: usize) -> Option<usize> {
-    let sealed = files::seal_with_length(&files::unseal_end::<(Label, u64)>(file)?);
-    let first_end = file.windows(sealed.len()).position(|window| window == sealed)? + sealed.len();
-    let start = first_end.next_multiple_of(PAGE_BYTES);
-    let is_second_copy = |&at: &usize| file[..first_end].ends_with(&file[at..]);
-    let second = (start..file.len()).step_by(parity::SECTOR_BYTES).find(is_second_copy)?;
-    let covered_bytes = first_end - (file.len() - second);
+    let (covered_bytes, Range { start, end: second }) = layout_of(file)?;
     let place = |offset| parity::place_of(offset, covered_bytes, start);
     match offset < covered_bytes {
         _ if second == start => None,
         true => Some(place(offset)),
         false => (0..covered_bytes).find(|&other| place(other) == offset),
     }
+}
+
+/// For tests: where the last word of the filter lies in a table's `file`.
+pub fn last_filter_word(file: &[u8]) -> Option<Range<usize>> {
+    let start = layout_of(file)?.0.checked_sub(filter::stored_bytes(1))?;
+    Some(start..start + filter::WORD_BYTES)
+}
+
+/// Where the first footer begins, and what lies between the two.
+fn layout_of(file: &[u8]) -> Option<(usize, Range<usize>)> {
+    let sealed = files::seal_with_length(&files::unseal_end::<(Label, u64)>(file)?);
+    let first_end = file.windows(sealed.len()).position(|window| window == sealed)? + sealed.len();
+    let start = first_end.next_multiple_of(PAGE_BYTES);
+    let is_second_copy = |&at: &usize| file[..first_end].ends_with(&file[at..]);
+    let second = (start..file.len()).step_by(parity::SECTOR_BYTES).find(is_second_copy)?;
+    Some((first_end - (file.len() - second), start..second))
 }
 
 /// The label of the table at `path`, if it has been written to its end.

@@ -28,6 +28,10 @@ impl Bucket {
         self.pairs()[ENTRIES - 1] != NO_TAG
     }
 
+    pub fn tags(&self) -> impl Iterator<Item = [u8; 2]> {
+        self.pairs()[..ENTRIES].iter().copied().filter(|&tag| tag != NO_TAG)
+    }
+
     /// The blocks that may hold the key with this hash.
     pub fn blocks_for(&self, hash: u64) -> impl Iterator<Item = u16> {
         let (tag, pairs) = (tag(hash), self.pairs());
@@ -78,6 +82,7 @@ pub(super) fn path(hash: u64, count: u32) -> impl Iterator<Item = u32> {
     (home..count).chain(0..home)
 }
 
-fn tag(hash: u64) -> [u8; 2] {
+#[inline]
+pub(super) fn tag(hash: u64) -> [u8; 2] {
     (hash as u16).max(1).to_le_bytes()
 }

@@ -1,20 +1,22 @@
 //! Tables (SSTables): immutable sorted files of rows, optimized for point lookups.
 //!
 //! ```text
-//! block | block | ... | the hash index's buckets | footer | zeros to a whole page | parity | footer
+//! block | block | ... | the hash index's buckets | filter | footer | zeros to a whole page | parity | footer
 //! footer = where each block ends | who wrote the table, and its salt
 //! block = rows in the order of their sort prefixes, compressed if that pays | checksum
 //! ```
 //!
 //! On a busy server a lookup's cost is its cache misses. A Bloom filter, an index and a block cache take
 //! dozens between them. Here one cache line of the [`hash_index`] says whether the table has the key, and in
-//! which block; and one small read fetches that block, from the operating system's cache if it is there.
+//! which block; and one small read fetches that block, from the operating system's cache if it is there. A table that is mostly asked for keys
+//! that it lacks keeps only its [`filter`] in memory.
 
 mod budget;
 mod builder;
 mod cursor;
 mod damage;
 mod file_manager;
+mod filter;
 mod footer;
 mod hash_index;
 mod parity;
@@ -39,7 +41,7 @@ use self::damage::Health;
 pub(super) use self::damage::{Diagnosis, Hole, Patch};
 pub(super) use self::file_manager::{FileManager, TableFile, fresh_number};
 pub(super) use self::footer::label_of;
-pub use self::footer::parity_counterpart;
+pub use self::footer::{last_filter_word, parity_counterpart};
 use self::hash_index::{BUCKET_BYTES, Bucket};
 pub(super) use self::resident::Residence;
 use self::resident::{Demand, Resident};
@@ -174,7 +176,7 @@ impl Table {
         self.residence() > Residence::OnDisk
     }
 
-    /// The size of its blocks and its hash index. The padded footer would make small tables look like garbage to compactions.
+    /// The size of its blocks, its hash index and its filter. The padded footer would make small tables look like garbage to compactions.
     pub fn bytes(&self) -> u64 {
         self.metadata.footer.start()
     }
@@ -197,11 +199,13 @@ impl Table {
     /// next, which with a dozen tables to check would be two misses in a row.
     #[inline]
     pub fn prefetch(&self, hash: u64, burst: &mut Burst) {
-        let buckets = &self.resident.load().buckets;
+        let Resident { filter, buckets, .. } = &**self.resident.load();
+        let home = hash_index::home(hash, self.metadata.buckets) as usize;
         if let Some(last) = buckets.len().checked_sub(1) {
-            let home = hash_index::home(hash, self.metadata.buckets) as usize;
             burst.add(buckets, home);
             burst.add(buckets, last.min(home + 1));
+        } else if !filter.is_empty() {
+            burst.add(filter, home);
         }
     }
 
@@ -216,6 +220,11 @@ impl Table {
         self.demand.count_probe(hash);
         let resident = self.resident.load();
         for number in hash_index::path(hash, self.metadata.buckets) {
+            match resident.filter.get(number as usize).filter(|word| !word.may_have(hash)) {
+                Some(word) if word.is_full() => continue,
+                Some(_) => break,
+                None => {}
+            }
             let fetched;
             let bucket = match resident.buckets.get(number as usize) {
                 Some(bucket) => bucket,
@@ -243,6 +252,7 @@ impl Table {
         mode: ReadMode,
         read: &mut impl FnMut(&[u8]) -> T,
     ) -> Result<Option<T>, LookupError> {
+        self.demand.count_hit();
         let span = self.span(block);
         mode.allows(span.len())?;
         let (mut bytes, mut buffer) = (Buffer::from_elem(0, span.len()), Buffer::new());

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::Table;
+use super::filter::{self, WORD_BYTES, Word};
 use super::hash_index::{BUCKET_BYTES, Bucket};
 use crate::Error;
 
@@ -15,19 +16,22 @@ const SAMPLED: u64 = 16;
 pub(in crate::store) enum Residence {
     #[default]
     OnDisk,
+    /// A lookup of a key that it lacks seldom reads anything.
+    Filter,
     /// A lookup reads only the block that has its key.
     Index,
 }
 
 impl Residence {
     /// In order.
-    pub const STEPS: [Self; 1] = [Self::Index];
+    pub const STEPS: [Self; 2] = [Self::Filter, Self::Index];
 }
 
 #[derive(Default)]
 pub(super) struct Resident {
     pub residence: Residence,
-    /// The hash index, or nothing.
+    /// It has at most one of these.
+    pub filter: Box<[Word]>,
     pub buckets: Box<[Bucket]>,
 }
 
@@ -37,6 +41,8 @@ pub(super) struct Resident {
 pub(super) struct Demand {
     /// Lookups that have asked it.
     pub probes: AtomicU64,
+    /// Those that have gone on to a block.
+    hits: AtomicU64,
 }
 
 impl Demand {
@@ -47,8 +53,14 @@ impl Demand {
         }
     }
 
+    pub fn count_hit(&self) {
+        self.hits.fetch_add(1, Relaxed);
+    }
+
     pub fn halve(&self) {
-        self.probes.fetch_sub(self.probes.load(Relaxed) / 2, Relaxed);
+        [&self.probes, &self.hits]
+            .iter()
+            .for_each(|count| _ = count.fetch_sub(count.load(Relaxed) / 2, Relaxed));
     }
 }
 
@@ -61,13 +73,20 @@ impl Table {
     pub fn bytes_at(&self, residence: Residence) -> u64 {
         match residence {
             Residence::OnDisk => 0,
+            Residence::Filter => u64::from(self.metadata.buckets) * WORD_BYTES as u64,
             Residence::Index => u64::from(self.metadata.buckets) * BUCKET_BYTES as u64,
         }
     }
 
     /// The reads that the step up to `residence` would have spared of late, and one more.
-    pub(super) fn gain_at(&self, _: Residence) -> u64 {
-        self.demand.probes.load(Relaxed) + 1
+    pub(super) fn gain_at(&self, residence: Residence) -> u64 {
+        let [probes, hits] = [&self.demand.probes, &self.demand.hits].map(|count| count.load(Relaxed));
+        1 + match residence {
+            Residence::OnDisk => 0,
+            // A large table's filter comes before the index of a small one, until lookups show which they need.
+            Residence::Filter => probes.max(hits) + 4 * SAMPLED,
+            Residence::Index => hits + probes / 100,
+        }
     }
 
     /// Loads or drops what it takes, if the budget has room. Returns whether that is done. A failure to read leaves the table
@@ -78,14 +97,38 @@ impl Table {
         if old.residence == residence || !budget.try_change(from, to) {
             return old.residence == residence;
         }
-        let new = self.load(residence).inspect_err(|_| budget.change(to, from));
+        let new = self.load(residence, &old).inspect_err(|_| budget.change(to, from));
         new.map(|new| self.resident.store(Arc::new(new))).is_ok()
     }
 
-    fn load(&self, residence: Residence) -> Result<Resident, Error> {
-        let buckets = if residence == Residence::Index { self.read_buckets()? } else { Box::default() };
-        Ok(Resident { residence, buckets })
+    fn load(&self, residence: Residence, old: &Resident) -> Result<Resident, Error> {
+        let mut new = Resident { residence, ..Resident::default() };
+        match residence {
+            Residence::OnDisk => {}
+            Residence::Filter if old.residence == Residence::Index => new.filter = filter_of(&old.buckets),
+            Residence::Filter if self.has_stored_filter() => new.filter = self.read_filter()?,
+            Residence::Filter => new.filter = filter_of(&self.read_buckets()?),
+            Residence::Index => new.buckets = self.read_buckets()?,
+        }
+        Ok(new)
     }
+
+    /// Only a table that release 0.3.0 or an earlier one has written has none.
+    fn has_stored_filter(&self) -> bool {
+        self.bytes()
+            == self.bucket_offset(self.metadata.buckets) + filter::stored_bytes(self.metadata.buckets) as u64
+    }
+
+    fn read_filter(&self) -> Result<Box<[Word]>, Error> {
+        let mut bytes = vec![0; filter::stored_bytes(self.metadata.buckets)];
+        self.read_at(&mut bytes, self.bucket_offset(self.metadata.buckets))?;
+        filter::unseal(self.metadata.salt, &bytes)
+            .ok_or_else(|| self.damaged("its filter fails its checksum".into()))
+    }
+}
+
+fn filter_of(buckets: &[Bucket]) -> Box<[Word]> {
+    buckets.iter().map(Word::of).collect()
 }
 
 impl Drop for Table {

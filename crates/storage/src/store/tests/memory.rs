@@ -4,8 +4,10 @@ use super::*;
 use crate::store::table::Residence;
 
 const KEYS_IN_FAMILY: usize = 3_000;
-/// Enough for the hash indexes of one family, and not of two.
-const MEMORY_BYTES: u64 = 32 << 10;
+/// Enough for all filters and the hash indexes of one family, and not of two.
+const MEMORY_BYTES: u64 = 40 << 10;
+/// Enough for the filters of two families, and hardly more.
+const SCARCE_BYTES: u64 = 12 << 10;
 
 fn member(family: &str, number: usize) -> Key {
     Key::data(format!("{family}:{{1}}:{number}"))
@@ -22,16 +24,18 @@ impl Rig {
         rig
     }
 
-    /// Reads all of a family. Returns whether the tables that have it then have their indexes in memory.
+    /// Reads all of a family. Returns whether most of it is in tables whose indexes are in memory. One that has mostly another family may lose.
     fn has_indexes_after_reading(&self, family: &str) -> bool {
-        let (manifest, mut has_all) = (self.reader.store.versions.manifest(), true);
+        let (manifest, mut indexed) = (self.reader.store.versions.manifest(), 0);
         for key in (0..KEYS_IN_FAMILY).map(|number| member(family, number)) {
             assert_eq!(self.reader.get_uncached(&key).unwrap().as_ref(), Some(&self.model[&key]));
             let hash = encoding::key_hash(&key.name, manifest.seed);
-            manifest.tables_for(&key, hash, |table| has_all &= table.residence() == Residence::Index);
+            manifest.tables_for(&key, hash, |table| {
+                indexed += usize::from(table.residence() == Residence::Index)
+            });
         }
         assert!(self.reader.census().memory_bytes <= self.memory_bytes);
-        has_all
+        indexed > KEYS_IN_FAMILY * 3 / 4
     }
 }
 
@@ -52,6 +56,47 @@ fn the_tables_of_a_snapshot_get_the_memory_of_those_that_they_replace() {
     let _pinned = rig.reader.pin();
     rig.install_from(&sender);
     eventually("the grant after the snapshot", || rig.has_indexes_after_reading("seat"));
+}
+
+#[test]
+fn a_filter_spares_nearly_all_reads_for_keys_that_are_absent() {
+    let rig = Rig::with_families(SCARCE_BYTES, &["seat", "record"]).reopen(|_| ()).unwrap();
+    eventually("the grant", || {
+        let before = rig.reader.census().read_calls;
+        for number in KEYS_IN_FAMILY..2 * KEYS_IN_FAMILY {
+            assert_eq!(rig.reader.get_uncached(&member("seat", number)).unwrap(), None);
+        }
+        rig.reader.census().read_calls - before < KEYS_IN_FAMILY as u64 / 30
+    });
+    assert!(!rig.has_indexes_after_reading("seat"));
+}
+
+#[test]
+fn a_damaged_filter_hides_no_key_and_is_mended_without_a_peer() {
+    let rig = Rig::with_families(SCARCE_BYTES, &["seat", "record"]);
+    let tables = Vec::from_iter(rig.reader.store.versions.manifest().tables().map(|it| it.file.path.clone()));
+    let erase_last_words = |_: &Path| {
+        for path in &tables {
+            let mut bytes = fs::read(path).unwrap();
+            let word = last_filter_word(&bytes).unwrap();
+            bytes[word].fill(0);
+            fs::write(path, bytes).unwrap();
+        }
+    };
+    let rig = rig.reopen(erase_last_words).unwrap();
+    let check = || {
+        rig.model.iter().for_each(|(key, record)| {
+            assert_eq!(rig.reader.get_uncached(key).unwrap().as_ref(), Some(record))
+        })
+    };
+    eventually("the discovery", || {
+        rig.reader.damage().iter().any(|it| it.to_string().contains("its filter"))
+    });
+    check();
+    while rig.reader.scrub(u64::MAX).is_some() {}
+    assert!(rig.reader.repair(0, |_, _| None).unwrap().finished.len() > tables.len() / 2);
+    assert!(rig.reader.damage().is_empty());
+    check();
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use skein_env::sim::Disk;
 use skein_protocol::NodeId;
-use skein_storage::parity_counterpart;
+use skein_storage::{last_filter_word, parity_counterpart};
 
 use crate::volume::{Volume, VolumeFault, data_folder};
 use crate::world::{Event, Topic, World};
@@ -69,6 +69,19 @@ impl World {
         let volume = self.volume(node);
         for path in volume.files.files_in(&data_folder().join("store")).iter().filter(|path| is_table(path)) {
             volume.is_damaged |= flip_beyond_parity(&volume.files, path, 0).is_some();
+        }
+    }
+
+    /// Damages the filter of each of the node's tables, and leaves the parity sound.
+    pub fn damage_filters(&mut self, node: NodeId) {
+        self.trace(node, Topic::Fault, || "its tables' filters are damaged".into());
+        let volume = self.volume(node);
+        for path in volume.files.files_in(&data_folder().join("store")).iter().filter(|path| is_table(path)) {
+            for offset in
+                volume.files.contents(path).and_then(|file| last_filter_word(&file)).unwrap_or_default()
+            {
+                volume.is_damaged |= volume.files.flip_bit(path, offset).is_some();
+            }
         }
     }
 

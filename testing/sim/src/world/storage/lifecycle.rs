@@ -62,9 +62,9 @@ impl World {
     /// Starts the node's process. It has a replica once it has loaded its disk.
     pub(in crate::world) fn start_process(&mut self, node: NodeId) {
         let (process_id, latency_us) = (self.machine(node).process_id, self.conditions.disk_us / 2);
-        // With no memory a store has no filters, so its runs are compacted soonest.
+        // With little memory a store has no shared filters, so its runs are compacted soonest. 200 bytes hold a few tables' own.
         let (memory_bytes, uncached) =
-            (self.rng.pick(&[0, 0, 1 << 20]), self.rng.pick(&[0.0, 0.0, 0.3, 1.0]));
+            (self.rng.pick(&[0, 200, 1 << 20]), self.rng.pick(&[0.0, 0.0, 0.3, 1.0]));
         let files = self.volume(node).files.clone();
         files.set_latency(latency_us);
         files.set_fault_rates(FaultRates { uncached, ..files.fault_rates() });
