@@ -35,6 +35,7 @@ mod folder;
 mod identity;
 mod label;
 mod log;
+mod parallel;
 mod quarantine;
 mod reserve;
 mod store;

@@ -1,7 +1,7 @@
 //! The manifest: which tables make up the store, and which checkpoint they stand for.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -19,7 +19,7 @@ use super::table::{FileManager, LookupError, ReadMode, Table, TableMetadata, lab
 use crate::error::At;
 use crate::folder::OwnFolder;
 use crate::label::{Label, Owner};
-use crate::{Error, files};
+use crate::{Error, files, parallel};
 
 const FILE: &str = "manifest";
 
@@ -179,14 +179,20 @@ impl Manifest {
         }
         // The manifest that we read may be newer than the one that a power cut would leave.
         files::sync_folder(file_manager.folder())?;
-        let manifest = Self::from_saved_manifest(saved_manifest, file_manager, |number, metadata| {
-            Table::open(file_manager.listed_file(number), metadata)
-        })?;
-        manifest.tables().try_for_each(|table| files::sync_found(&table.file.path))?;
-        manifest.tables().for_each(|table| table.set_verified_at(None));
-        let listed: HashSet<_> = manifest.tables().map(|table| table.file.number).collect();
+        let files =
+            saved_manifest.tables().map(|(number, it)| (file_manager.listed_file(*number), it.clone()));
+        let opened = parallel::map(files.collect(), |(file, metadata)| {
+            let table = Table::open(file, metadata)?;
+            table.set_verified_at(None);
+            files::sync_found(&table.file.path).map(|()| (table.file.number, table))
+        });
+        let opened: BTreeMap<_, _> = opened.into_iter().collect::<Result<_, _>>()?;
+        let manifest =
+            Self::from_saved_manifest(saved_manifest, file_manager, |number, _| Ok(opened[&number].clone()))?;
+        // The log is replayed next, and without filters each of its lookups would read from every run.
+        parallel::map(file_manager.budget.plan(), |grant| grant.load_stored_filter());
         for orphan in
-            files::numbers(file_manager.folder())?.into_iter().filter(|number| !listed.contains(number))
+            files::numbers(file_manager.folder())?.into_iter().filter(|number| !opened.contains_key(number))
         {
             file_manager.listed_file(orphan).set_listed(false);
         }

@@ -27,6 +27,13 @@ pub(in crate::store) struct Budget {
 pub(in crate::store) struct Grant(Weak<Table>, Residence);
 
 impl Grant {
+    /// Does only the part that is quick.
+    pub fn load_stored_filter(&self) {
+        if self.0.upgrade().is_some_and(|table| table.has_stored_filter()) {
+            Self(self.0.clone(), self.1.min(Residence::Filter)).carry_out();
+        }
+    }
+
     pub fn carry_out(&self) {
         // What a damaged table has in memory may be the only sound copy.
         self.0

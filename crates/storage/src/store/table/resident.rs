@@ -114,7 +114,7 @@ impl Table {
     }
 
     /// Only a table that release 0.3.0 or an earlier one has written has none.
-    fn has_stored_filter(&self) -> bool {
+    pub(super) fn has_stored_filter(&self) -> bool {
         self.bytes()
             == self.bucket_offset(self.metadata.buckets) + filter::stored_bytes(self.metadata.buckets) as u64
     }

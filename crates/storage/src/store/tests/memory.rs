@@ -59,15 +59,16 @@ fn the_tables_of_a_snapshot_get_the_memory_of_those_that_they_replace() {
 }
 
 #[test]
-fn a_filter_spares_nearly_all_reads_for_keys_that_are_absent() {
+fn a_filter_spares_nearly_all_reads_for_absent_keys_from_the_start() {
     let rig = Rig::with_families(SCARCE_BYTES, &["seat", "record"]).reopen(|_| ()).unwrap();
-    eventually("the grant", || {
-        let before = rig.reader.census().read_calls;
-        for number in KEYS_IN_FAMILY..2 * KEYS_IN_FAMILY {
-            assert_eq!(rig.reader.get_uncached(&member("seat", number)).unwrap(), None);
-        }
-        rig.reader.census().read_calls - before < KEYS_IN_FAMILY as u64 / 30
-    });
+    // Nothing is loaded from here on.
+    rig.reader.store.versions.stop();
+    let before = rig.reader.census().read_calls;
+    for number in KEYS_IN_FAMILY..2 * KEYS_IN_FAMILY {
+        assert_eq!(rig.reader.get_uncached(&member("seat", number)).unwrap(), None);
+    }
+    let reads = rig.reader.census().read_calls - before;
+    assert!(reads < KEYS_IN_FAMILY as u64 / 10, "{reads}");
     assert!(!rig.has_indexes_after_reading("seat"));
 }
 
