@@ -136,8 +136,13 @@ pub(crate) fn seal_with_length(value: &impl Serialize) -> Vec<u8> {
 
 /// Undoes a [`seal_with_length`] that `bytes` end with.
 pub(crate) fn unseal_end<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    unseal(split_end(bytes)?.1)
+}
+
+/// What comes before a [`seal_with_length`] that `bytes` end with, and what was sealed.
+pub(crate) fn split_end(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (rest, length) = bytes.split_last_chunk()?;
-    unseal(&rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..])
+    rest.split_at_checked(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?)
 }
 
 /// Reads a file that holds one sealed value.

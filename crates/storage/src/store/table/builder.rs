@@ -8,6 +8,7 @@ use skein_env::fs::File;
 use skein_env::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::blocks::BlockList;
 use super::{Table, TableFile, TableMetadata, block_checksum, filter, footer, hash_index, parity};
 use crate::compression;
 use crate::error::{At, Error};
@@ -43,7 +44,8 @@ pub(in crate::store) struct Builder {
     block: Vec<u8>,
     last_name: Range<usize>,
     block_rows: usize,
-    ends: Vec<u32>,
+    block_first: SortPrefix,
+    blocks: BlockList,
     /// Each row's key hash and block.
     keys: Vec<(u64, u16)>,
     first: Option<SortKey>,
@@ -78,7 +80,8 @@ impl Builder {
             block: Vec::new(),
             last_name: 0..0,
             block_rows: 0,
-            ends: Vec::new(),
+            block_first: SortPrefix::default(),
+            blocks: BlockList::default(),
             keys: Vec::new(),
             first: None,
             last: SortKey::default(),
@@ -87,7 +90,7 @@ impl Builder {
 
     /// Whether it is time for another table. More rows can still be added.
     pub fn is_full(&self) -> bool {
-        self.ends.len() + 1 >= MAX_BLOCKS
+        self.blocks.ends.len() + 1 >= MAX_BLOCKS
             || self.keys.len() >= MAX_ROWS
             || (self.written_bytes + self.buffer.len()) as u64 >= Self::table_bytes(self.run_bytes)
     }
@@ -99,16 +102,19 @@ impl Builder {
         // Reading a small row must not cost as much as a large one beside it.
         if name.len() + value.len() > 4 * BLOCK_BYTES
             && self.block_rows > 0
-            && self.ends.len() + 1 < MAX_BLOCKS
+            && self.blocks.ends.len() + 1 < MAX_BLOCKS
         {
             self.end_block();
         }
-        self.keys.push((hash, self.ends.len() as u16));
+        if self.block_rows == 0 {
+            self.block_first = prefix;
+        }
+        self.keys.push((hash, self.blocks.ends.len() as u16));
         encoding::put_row(name, value, &mut self.block);
         self.last_name = self.block.len() - value.len() - name.len()..self.block.len() - value.len();
         self.block_rows += 1;
         let is_long = self.block.len() >= BLOCK_BYTES || self.block_rows >= BLOCK_ROWS;
-        if is_long && self.ends.len() + 1 < MAX_BLOCKS {
+        if is_long && self.blocks.ends.len() + 1 < MAX_BLOCKS {
             self.end_block();
             self.write_if_due()?;
         }
@@ -130,7 +136,7 @@ impl Builder {
         self.parity.update(&self.buffer);
         let parity = std::mem::take(&mut self.parity).finish();
         let footer =
-            footer::append(&mut self.buffer, self.written_bytes, &self.ends, &label, self.salt, &parity);
+            footer::append(&mut self.buffer, self.written_bytes, &self.blocks, &label, self.salt, &parity);
         // The file may have held a longer table. The last write syncs its size too.
         self.handle.set_len((self.written_bytes + self.buffer.len()) as u64).at(&self.file.path)?;
         self.write()?;
@@ -141,7 +147,7 @@ impl Builder {
             last: self.last,
             rows: self.keys.len() as u32,
             is_in_large_run: self.run_bytes >= LARGE_RUN_BYTES,
-            blocks: self.ends.len() as u32,
+            blocks: self.blocks.ends.len() as u32,
             buckets: buckets.len() as u32,
             footer,
             salt: self.salt,
@@ -152,13 +158,13 @@ impl Builder {
     fn end_block(&mut self) {
         let start = self.buffer.len();
         compression::pack(&self.block, &mut self.buffer);
-        let checksum = block_checksum(self.salt, self.ends.len(), &self.buffer[start..]);
+        let checksum = block_checksum(self.salt, self.blocks.ends.len(), &self.buffer[start..]);
         self.buffer.extend_from_slice(&checksum);
         self.last.name = self.block[self.last_name.clone()].into();
         self.block.clear();
         self.block_rows = 0;
-        self.ends
-            .push(u32::try_from(self.written_bytes + self.buffer.len()).expect("a table is below 4 GiB"));
+        let end = u32::try_from(self.written_bytes + self.buffer.len()).expect("a table is below 4 GiB");
+        self.blocks.push(self.block_first, end);
     }
 
     fn write_if_due(&mut self) -> Result<(), Error> {

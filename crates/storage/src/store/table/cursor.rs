@@ -33,12 +33,12 @@ pub(in crate::store) struct Cursor {
 impl Table {
     /// The size of all its blocks.
     pub(in crate::store) fn blocks_bytes(&self) -> u64 {
-        self.ends.last().map_or(0, |&end| end.into())
+        self.blocks.ends.last().map_or(0, |&end| end.into())
     }
 
     /// The name of the row that lies about `offset` bytes into its blocks, and by what factor that block is compressed.
     pub(in crate::store) fn row_near(&self, offset: usize) -> Result<(Vec<u8>, f64), Error> {
-        let block = self.ends.partition_point(|&end| end as usize <= offset);
+        let block = self.blocks.ends.partition_point(|&end| end as usize <= offset);
         let (span, mut buffer) = (self.span(block), Buffer::new());
         let mut packed = vec![0; span.len()];
         self.read_at(&mut packed, span.start as u64)?;
@@ -64,8 +64,10 @@ impl Cursor {
     ) -> Result<Option<Self>, Error> {
         tables.retain(|table| table.metadata.last.prefix >= from);
         let Some(first) = tables.first() else { return Ok(None) };
+        let blocks = first.seek(section, from)?;
+        let first_span = first.blocks.span(blocks.clone());
         let mut cursor = Self {
-            next_block: first.last_block(section, |key| key.prefix < from)?,
+            next_block: blocks.start,
             tables: tables.into(),
             section,
             chunk: Vec::new(),
@@ -76,6 +78,7 @@ impl Cursor {
             rest: 0..0,
             prefix: SortPrefix::default(),
         };
+        cursor.read_chunk(first_span)?;
         while cursor.advance()? {
             if cursor.prefix >= from {
                 return Ok(Some(cursor));
@@ -108,8 +111,13 @@ impl Cursor {
         Ok(true)
     }
 
+    fn read_chunk(&mut self, span: Range<usize>) -> Result<(), Error> {
+        self.chunk.resize(span.len(), 0);
+        self.tables[0].read_at(&mut self.chunk, span.start as u64).map(|()| self.chunk_span = span)
+    }
+
     fn enter_next_block(&mut self) -> Result<bool, Error> {
-        if self.tables.front().is_some_and(|table| self.next_block == table.ends.len()) {
+        if self.tables.front().is_some_and(|table| self.next_block == table.blocks.ends.len()) {
             self.tables.pop_front();
             (self.next_block, self.chunk_span) = (0, 0..0);
         }
@@ -118,11 +126,10 @@ impl Cursor {
         if span.end > self.chunk_span.end {
             // A short scan takes only a few rows from each run, so chunks begin small.
             let ahead_bytes = CHUNK_BYTES.min(2 * self.chunk.len());
-            let past = table.ends.partition_point(|&end| end as usize <= span.end + ahead_bytes);
-            self.chunk_span = span.start..table.ends[past - 1] as usize;
-            self.chunk.resize(self.chunk_span.len(), 0);
-            table.read_at(&mut self.chunk, span.start as u64)?;
+            let past = table.blocks.ends.partition_point(|&end| end as usize <= span.end + ahead_bytes);
+            self.read_chunk(table.blocks.span(self.next_block..past))?;
         }
+        let table = &self.tables[0];
         let start = span.start - self.chunk_span.start;
         let packed = table.checked(self.next_block, &self.chunk[start..start + span.len()])?;
         self.rows.clear();

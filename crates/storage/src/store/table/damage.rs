@@ -112,7 +112,7 @@ impl Table {
             let patches = same.and_then(|hole| hole.patches.lock().clone()).into();
             Hole { bounds, patches, blocks, retries: 0.into() }
         };
-        for block in 0..self.ends.len() {
+        for block in 0..self.blocks.ends.len() {
             let Some(rows) = self.read_or_mend(section, block, decoder.as_mut()) else {
                 failed_from.get_or_insert(block);
                 continue;
@@ -123,7 +123,7 @@ impl Table {
             intact.push(block);
         }
         let bounds = (start, Included(self.metadata.last.clone()));
-        holes.extend(failed_from.map(|from| hole(bounds, from..self.ends.len())));
+        holes.extend(failed_from.map(|from| hole(bounds, from..self.blocks.ends.len())));
         self.health.diagnosis.lock().insert(Arc::new(Diagnosis { intact, holes })).clone()
     }
 

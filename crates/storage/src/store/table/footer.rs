@@ -1,4 +1,4 @@
-//! The table's footer: the offsets of its blocks, and its label.
+//! The table's footer: its [list of blocks](super::blocks), and its label.
 //!
 //! Without that list none of the table can be read, so it is stored twice. No page holds a part of both copies.
 //!
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use skein_env::fs::File;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::blocks::BlockList;
 use super::{TableFile, TableMetadata, filter, parity};
 use crate::error::{At, Error};
 use crate::files::{self, PAGE_BYTES};
@@ -43,12 +44,12 @@ impl Location {
 pub(super) fn append(
     buffer: &mut Vec<u8>,
     buffer_offset: usize,
-    ends: &[u32],
+    blocks: &BlockList,
     label: &Label,
     salt: u64,
     parity: &[u8],
 ) -> Location {
-    let mut footer: Vec<_> = ends.iter().flat_map(|end| end.to_le_bytes()).collect();
+    let mut footer = blocks.encode();
     footer.extend(files::seal_with_length(&(label, salt)));
     let first = buffer_offset + buffer.len();
     let between = (first + footer.len()).next_multiple_of(PAGE_BYTES);
@@ -62,12 +63,12 @@ pub(super) fn append(
     Location { offsets: [first as u64, second as u64], bytes: footer.len(), checksum: xxh3_64(&footer) }
 }
 
-/// Where each block ends, if the file is the table that `metadata` describe.
-pub(super) fn read_ends(
+/// The list of blocks, if the file is the table that `metadata` describe.
+pub(super) fn read_blocks(
     handle: &File,
     file: &TableFile,
     metadata: &TableMetadata,
-) -> Result<Box<[u32]>, Error> {
+) -> Result<BlockList, Error> {
     let Location { offsets, bytes, checksum } = metadata.footer;
     let (file_bytes, mut footer) = (handle.metadata().at(&file.path)?.len(), vec![0; bytes]);
     let mut read = Ok(());
@@ -81,11 +82,9 @@ pub(super) fn read_ends(
     let defect = if file_bytes != metadata.bytes {
         "its size is wrong"
     } else if offsets.into_iter().any(is_intact) {
-        return Ok(footer.as_chunks().0[..metadata.blocks as usize]
-            .iter()
-            .copied()
-            .map(u32::from_le_bytes)
-            .collect());
+        let list =
+            files::split_end(&footer).and_then(|(list, _)| BlockList::decode(list, metadata.blocks as usize));
+        return list.ok_or_else(|| Error::corrupt(&file.path, "its list of blocks cannot be decoded"));
     } else {
         // The error may pass, and damage here would have the whole store quarantined.
         read.at(&file.path)?;

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! block | block | ... | the hash index's buckets | filter | footer | zeros to a whole page | parity | footer
-//! footer = where each block ends | who wrote the table, and its salt
+//! footer = the list of blocks | who wrote the table, and its salt
 //! block = rows in the order of their sort prefixes, compressed if that pays | checksum
 //! ```
 //!
@@ -11,6 +11,7 @@
 //! which block; and one small read fetches that block, from the operating system's cache if it is there. A table that is mostly asked for keys
 //! that it lacks keeps only its [`filter`] in memory.
 
+mod blocks;
 mod budget;
 mod builder;
 mod cursor;
@@ -35,6 +36,7 @@ use skein_data::limits::CHEAP_COST_BYTES;
 use skein_env::fs::File;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::blocks::BlockList;
 pub(super) use self::builder::Builder;
 pub(super) use self::cursor::Cursor;
 use self::damage::Health;
@@ -130,8 +132,7 @@ pub(super) struct Table {
     resident: ArcSwap<Resident>,
     demand: Demand,
     health: Health,
-    /// Where each block ends.
-    ends: Box<[u32]>,
+    blocks: BlockList,
     pub metadata: TableMetadata,
     /// Declared before `file`, and so closed before the file is removed.
     handle: File,
@@ -150,9 +151,10 @@ impl Table {
         settle: impl FnOnce(&Self),
     ) -> Result<Arc<Self>, Error> {
         let handle = files::open_for_random_reads(&file.path)?;
-        let ends = footer::read_ends(&handle, &file, &metadata)?;
+        let blocks = footer::read_blocks(&handle, &file, &metadata)?;
         let (resident, demand) = Default::default();
-        let table = Arc::new(Self { resident, demand, health: Health::new(), ends, metadata, handle, file });
+        let table =
+            Arc::new(Self { resident, demand, health: Health::new(), blocks, metadata, handle, file });
         settle(&table);
         table.file.file_manager.budget.enrol(&table);
         Ok(table)
@@ -192,7 +194,7 @@ impl Table {
     }
 
     pub fn blocks(&self) -> Range<usize> {
-        0..self.ends.len()
+        0..self.blocks.ends.len()
     }
 
     /// Prefetches the bucket at which a lookup of `hash` begins, and the next one. One lookup in six goes on to the
@@ -269,7 +271,7 @@ impl Table {
     }
 
     fn span(&self, block: usize) -> Range<usize> {
-        block.checked_sub(1).map_or(0, |before| self.ends[before] as usize)..self.ends[block] as usize
+        self.blocks.span(block..block + 1)
     }
 
     /// The packed rows of the block numbered `block`, given its bytes.
@@ -307,7 +309,7 @@ impl Table {
     }
 
     fn bucket_offset(&self, number: u32) -> u64 {
-        u64::from(self.ends.last().copied().unwrap_or(0)) + u64::from(number) * BUCKET_BYTES as u64
+        u64::from(self.blocks.ends.last().copied().unwrap_or(0)) + u64::from(number) * BUCKET_BYTES as u64
     }
 
     fn checked_bucket(&self, number: u32, bytes: [u8; BUCKET_BYTES]) -> Result<Bucket, Error> {

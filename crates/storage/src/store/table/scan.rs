@@ -1,14 +1,17 @@
 //! Reads a table a block at a time, in either direction, and around its damage.
 
-use std::ops::Bound::Included;
-use std::ops::{ControlFlow, RangeBounds};
+use std::ops::Bound::{Excluded, Included};
+use std::ops::{ControlFlow, Range, RangeBounds};
 
 use skein_data::Section;
 
 use super::Table;
 use crate::Error;
 use crate::compression::Buffer;
-use crate::store::encoding::{self, Bounds, SortKey, may_meet};
+use crate::store::encoding::{self, Bounds, SortKey, SortPrefix, may_meet};
+
+/// Reading this much costs a seek less than one more read would.
+const SEEK_BYTES: usize = if cfg!(test) { 3 << 10 } else { 24 << 10 };
 
 /// A key and its encoded record.
 pub(in crate::store) type OwnedRow = (SortKey, Vec<u8>);
@@ -33,34 +36,37 @@ impl Table {
 
     /// The block that lies this far through the table, from 0 to 1.
     pub fn block_at(&self, fraction: f64) -> usize {
-        let last = self.ends.len() - 1;
-        self.ends.partition_point(|&end| f64::from(end) <= fraction * f64::from(self.ends[last])).min(last)
+        let last = self.blocks.ends.len() - 1;
+        self.blocks
+            .ends
+            .partition_point(|&end| f64::from(end) <= fraction * f64::from(self.blocks.ends[last]))
+            .min(last)
     }
 
-    /// The last block whose first key `is_early`, or else the first block.
-    pub(super) fn last_block(
-        &self,
-        section: Section,
-        is_early: impl Fn(&SortKey) -> bool,
-    ) -> Result<usize, Error> {
-        self.bisect(section, self.ends.len(), |block| block, is_early)
+    /// A few blocks, before which no key is at or after `from`. The first that is lies in them, or begins the next.
+    pub(super) fn seek(&self, section: Section, from: SortPrefix) -> Result<Range<usize>, Error> {
+        if from <= self.metadata.first.prefix {
+            return Ok(0..1);
+        }
+        let is_narrow = |blocks| self.blocks.span(blocks).len() <= SEEK_BYTES;
+        self.bisect(section, self.blocks.around(from), |block| block, |key| key.prefix < from, is_narrow)
     }
 
-    /// The same among `count` blocks. Tables have no index by key, which lookups would not use.
+    /// Narrows `places` down toward the last whose block begins with a key that `is_early`, or else toward the first.
     fn bisect(
         &self,
         section: Section,
-        count: usize,
+        mut places: Range<usize>,
         block_at: impl Fn(usize) -> usize,
         is_early: impl Fn(&SortKey) -> bool,
-    ) -> Result<usize, Error> {
-        let (mut low, mut high) = (0, if is_early(&self.metadata.first) { count } else { 0 });
-        while high > low + 1 {
-            let middle = low.midpoint(high);
-            *if is_early(&self.rows(section, block_at(middle))?[0].0) { &mut low } else { &mut high } =
-                middle;
+        is_narrow: impl Fn(Range<usize>) -> bool,
+    ) -> Result<Range<usize>, Error> {
+        while places.len() > 1 && !is_narrow(places.clone()) {
+            let middle = places.start.midpoint(places.end);
+            let is_early = is_early(&self.rows(section, block_at(middle))?[0].0);
+            *if is_early { &mut places.start } else { &mut places.end } = middle;
         }
-        Ok(low)
+        Ok(places)
     }
 
     /// Calls `visit` with the rows within `bounds`. Damage that has been diagnosed matters only if it lies within them.
@@ -81,14 +87,20 @@ impl Table {
         if holes.any(|hole| overlaps(hole.bounds.start_bound(), hole.bounds.end_bound())) {
             return Err(self.damaged("the range is being repaired".into()));
         }
-        let count = diagnosis.as_ref().map_or(self.ends.len(), |diagnosis| diagnosis.intact.len());
+        let count = diagnosis.as_ref().map_or(self.blocks.ends.len(), |diagnosis| diagnosis.intact.len());
         let block_at = |at: usize| diagnosis.as_ref().map_or(at, |diagnosis| diagnosis.intact[at]);
         let (is_too_early, is_too_late) =
             (|key: &_| !may_meet(start, Included(key)), |key: &_| !may_meet(Included(key), end));
-        let mut at = match direction {
-            Direction::Ascending => self.bisect(section, count, block_at, is_too_early)?,
-            Direction::Descending => self.bisect(section, count, block_at, |key| !is_too_late(key))?,
+        let is_early = |key: &_| match direction {
+            Direction::Ascending => is_too_early(key),
+            Direction::Descending => !is_too_late(key),
         };
+        let places = match if direction == Direction::Ascending { start } else { end } {
+            _ if !is_early(&self.metadata.first) => 0..1,
+            Included(key) | Excluded(key) if diagnosis.is_none() => self.blocks.around(key.prefix),
+            _ => 0..count,
+        };
+        let mut at = self.bisect(section, places, block_at, is_early, |_| false)?.start;
         while at < count {
             let mut rows = self.rows(section, block_at(at))?;
             let is_last = match direction {
