@@ -1,6 +1,6 @@
-//! A table's filter must never hide a key. These tests run the real log and store.
+//! Neither a table's filter nor its fences may hide a key. These tests run the real log and store.
 
-use skein_data::{Answer, Output};
+use skein_data::{Answer, Output, SLOTS, Walk, cursor_at, slot_of};
 use skein_protocol::NodeId;
 use skein_sim::world::World;
 
@@ -49,4 +49,27 @@ fn a_filter_passes_every_key_of_its_table() -> TestResult {
 #[test]
 fn a_damaged_filter_hides_no_key_and_is_repaired() -> TestResult {
     expect_every_key_after(World::damage_filters)
+}
+
+#[test]
+fn a_walk_that_begins_between_two_fences_misses_no_key() -> TestResult {
+    let mut cluster = TestCluster::with_storage(settings(1), 0)?;
+    // Each tag has enough keys for a few blocks.
+    let names = Vec::from_iter((0..900).map(|number| format!("{{{}}}{number}-0", number % 30)));
+    cluster.ask("s0a", &Vec::from_iter(names.iter().map(|name| format!("set {name} v"))).join(", "))?;
+    cluster.run(200 * MS)?;
+    cluster.world.request_checkpoint(node("s0a")?);
+    cluster.run(200 * MS)?;
+    for slot in (0..SLOTS).step_by(1_000) {
+        let ticket = cluster.walk("s0a", Walk { cursor: cursor_at(slot), ..Walk::all(None) })?;
+        cluster.run(200 * MS)?;
+        let (outputs, expected) =
+            (cluster.outputs(ticket), names.iter().filter(|it| slot_of(it.as_bytes()) >= slot));
+        let count = expected.count() as u64;
+        ensure(
+            matches!(outputs.as_deref(), Some([Output::Walked(it)]) if it.count == count),
+            (slot, &outputs),
+        )?;
+    }
+    Ok(())
 }
