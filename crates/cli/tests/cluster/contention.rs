@@ -13,6 +13,7 @@ fn plan(draw: Draw, seconds: u64) -> Plan {
     Plan {
         draw,
         reads_wallet: false,
+        copies: [].into(),
         lifetimes: Vec::new(),
         buyers: 32,
         duration: Duration::from_secs(seconds),
@@ -39,7 +40,13 @@ fn sell(cluster: &Cluster, plan: &Plan, faults: impl FnOnce()) -> Report {
 #[test]
 fn each_way_to_draw_a_ticket_passes_its_audit() {
     let cluster = Cluster::start(3);
-    for options in ["ticket-number --lifetimes event", "best-seat", "outbox --read-wallets", "two-counters"] {
+    for options in [
+        "ticket-number --lifetimes event",
+        "best-seat",
+        "outbox --read-wallets",
+        "two-counters",
+        "moved-seat --copy-to list,hash,stream,seat-map",
+    ] {
         let command = format!("bench --duration 1s --buyers 32 --event {options}");
         assert!(succeeds(&mut skein(cluster.local.dir(), &command)).contains("Audit     clean"));
     }
@@ -50,16 +57,18 @@ fn totals_stay_exact_while_leaders_on_either_side_are_killed_and_paused() {
     let cluster = Cluster::start(3);
     let with_turns = Plan { lifetimes: vec![Mortal::Wallets], ..plan(Draw::TwoCounters, 5) };
     for plan in [plan(Draw::TicketNumber, 5), plan(Draw::BestSeat, 5), plan(Draw::Outbox, 5), with_turns] {
-        sell(&cluster, &plan, || {
-            for (fault, cure) in [(Fault::Pause, Fault::Resume), (Fault::Kill, Fault::Restart)] {
-                for shard in [0, 2] {
-                    let [leader, ..] = cluster.replicas(shard);
-                    cluster.fault(fault, &leader);
-                    thread::sleep(Duration::from_millis(500));
-                    cluster.fault(cure, &leader);
-                }
-            }
-        });
+        sell(&cluster, &plan, || pause_and_kill_leaders(&cluster));
+    }
+}
+
+fn pause_and_kill_leaders(cluster: &Cluster) {
+    for (fault, cure) in [(Fault::Pause, Fault::Resume), (Fault::Kill, Fault::Restart)] {
+        for shard in [0, 2] {
+            let [leader, ..] = cluster.replicas(shard);
+            cluster.fault(fault, &leader);
+            thread::sleep(Duration::from_millis(500));
+            cluster.fault(cure, &leader);
+        }
     }
 }
 

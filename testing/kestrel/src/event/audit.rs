@@ -2,9 +2,9 @@
 
 use skein_client::{Client, Command, Reply};
 
-use super::Draw;
 use super::buyer::Order;
 use super::sale::{FARE, KEYS_PER_BATCH, Sale};
+use super::{Draw, Place};
 use crate::threads::batches;
 use crate::{Error, Findings, Violation};
 
@@ -30,24 +30,28 @@ pub(super) async fn audit(sale: &Sale<'_>, orders: &[Order], client: &Client) ->
             auditor.expect([(hot_key, count)].into_iter(), Violation::DoubledBooking).await?;
         }
         Draw::TwoCounters => {
-            let counters = [hot_key, sale.second_counter()].map(|key| (key, count.clone()));
+            let counters = [hot_key, sale.second_hot_key()].map(|key| (key, count.clone()));
             auditor.expect(counters.into_iter(), Violation::DoubledBooking).await?;
         }
         Draw::BestSeat => auditor.expect_size("ZCARD", &hot_key, sale.seats() - sold.len() as i64).await?,
         Draw::Outbox => {
-            auditor.expect_size("LLEN", &hot_key, 1 + sold.len() as i64).await?;
-            for (start, page) in (1..).step_by(KEYS_PER_BATCH).zip(sold.chunks(KEYS_PER_BATCH)) {
-                let range = Command::new("LRANGE")
-                    .key(&hot_key)
-                    .integer(start)
-                    .integer(start + page.len() as i64 - 1);
-                let found = client.read(range).await?.into_values()?;
-                if !found.into_iter().eq(page.iter().map(|(_, order)| Some(order.name().into()))) {
-                    auditor
-                        .findings
-                        .add(Violation::LostBooking, || format!("the outbox differs after {start}"));
-                }
-            }
+            let orders = sold.iter().map(|(_, order)| order.name());
+            auditor.expect_list(&hot_key, ["opened".into()].into_iter().chain(orders).collect()).await?;
+        }
+        Draw::MovedSeat => {
+            auditor.expect_size("LLEN", &hot_key, sale.seats() - sold.len() as i64).await?;
+            auditor.expect_copies(Place::List, &sale.second_hot_key(), &sold).await?;
+        }
+    }
+    let mut by_buyer = vec![Vec::new(); sale.plan.buyers];
+    sold.iter().for_each(|&(ticket, order)| by_buyer[order.buyer].push((ticket, order)));
+    for &place in &sale.plan.copies {
+        let owners = match place {
+            Place::List | Place::Hash => Vec::from_iter((0..).map(|it| sale.wallet(it)).zip(&by_buyer)),
+            Place::Stream | Place::SeatMap => vec![(sale.second_hot_key(), &sold)],
+        };
+        for (owner, sold) in owners {
+            auditor.expect_copies(place, &format!("{owner}:{place:?}"), sold).await?;
         }
     }
     Ok(auditor.findings)
@@ -89,6 +93,15 @@ fn check_payments(buyers: usize, orders: &[Order], findings: &mut Findings) -> V
     wallets
 }
 
+/// The strings in a reply, however deep.
+fn words(reply: Reply) -> Vec<Vec<u8>> {
+    match reply {
+        Reply::Array(items) => items.into_iter().flat_map(words).collect(),
+        Reply::String(word) => vec![word.to_vec()],
+        _ => Vec::new(),
+    }
+}
+
 struct Auditor<'a> {
     client: &'a Client,
     findings: Findings,
@@ -110,6 +123,48 @@ impl Auditor<'_> {
             }
         }
         Ok(())
+    }
+
+    /// `key` must have the tickets that were `sold` and no others, in their order if it has one.
+    async fn expect_copies(&mut self, place: Place, key: &str, sold: &[(i64, &Order)]) -> Result<(), Error> {
+        if place == Place::List {
+            return self.expect_list(key, sold.iter().map(|(ticket, _)| ticket.to_string()).collect()).await;
+        }
+        self.expect_size(if place == Place::Stream { "XLEN" } else { "HLEN" }, key, sold.len() as i64)
+            .await?;
+        let mut after = b"(0-0".to_vec();
+        for page in sold.chunks(KEYS_PER_BATCH) {
+            let (tickets, orders) = (page.iter().map(|it| it.0), page.iter().map(|it| it.1.name()));
+            if place == Place::Stream {
+                let range = Command::new("XRANGE").key(key).arg(&after).arg("+").arg("COUNT");
+                let found = words(self.client.read(range.integer(page.len() as i64)).await?);
+                // Each entry has an id, a name and a value.
+                after = [&b"("[..], found.iter().nth_back(2).map_or(&b"0-0"[..], Vec::as_slice)].concat();
+                let found = found.chunks(3).flat_map(|entry| entry[1..].to_vec()).collect();
+                self.compare(key, found, tickets.zip(orders).flat_map(|(it, order)| [it.to_string(), order]));
+            } else {
+                let found = self.client.read(tickets.fold(Command::new("HMGET").key(key), Command::integer));
+                self.compare(key, words(found.await?), orders);
+            }
+        }
+        Ok(())
+    }
+
+    async fn expect_list(&mut self, key: &str, elements: Vec<String>) -> Result<(), Error> {
+        self.expect_size("LLEN", key, elements.len() as i64).await?;
+        for (start, page) in (0..).step_by(KEYS_PER_BATCH).zip(elements.chunks(KEYS_PER_BATCH)) {
+            let range = Command::new("LRANGE").key(key).integer(start).integer(start + page.len() as i64 - 1);
+            let found = self.client.read(range).await?;
+            self.compare(key, words(found), page.iter().cloned());
+        }
+        Ok(())
+    }
+
+    fn compare(&mut self, key: &str, found: Vec<Vec<u8>>, expected: impl Iterator<Item = String>) {
+        let expected = Vec::from_iter(expected);
+        if !found.iter().eq(expected.iter().map(String::as_bytes)) {
+            self.findings.add(Violation::LostBooking, || format!("{key} differs from {} on", expected[0]));
+        }
     }
 
     async fn expect_size(&mut self, command: &str, key: &str, size: i64) -> Result<(), Error> {

@@ -7,6 +7,7 @@ mod audit;
 mod buyer;
 mod sale;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -39,6 +40,22 @@ pub enum Draw {
     Outbox,
     /// INCR on each of two shards
     TwoCounters,
+    /// LMOVE takes the next seat to a list on another shard
+    MovedSeat,
+}
+
+/// Where else the script writes the ticket that it has drawn. None is on the event's shard, if there are others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Place {
+    /// RPUSH to the buyer's own list
+    List,
+    /// HSET in the buyer's own hash
+    Hash,
+    /// XADD to one stream for all buyers
+    Stream,
+    /// HSET in one hash for all buyers
+    SeatMap,
 }
 
 /// Which keys have a lifetime, of a day.
@@ -58,6 +75,8 @@ pub struct Plan {
     pub draw: Draw,
     /// The script pays with `GET` and `DECRBY`, as written for Redis, and not with `REQUIRE` and `ADD`.
     pub reads_wallet: bool,
+    /// Where each ticket is copied to.
+    pub copies: BTreeSet<Place>,
     /// The keys that have lifetimes.
     pub lifetimes: Vec<Mortal>,
     /// How many buy at once. The event is on shard 0, and their wallets take turns on the others.

@@ -4,7 +4,7 @@ use futures_util::future::try_join_all;
 use skein_client::{Client, ClusterMap, Command, Script, Token, Transaction};
 use skein_data::ShardId;
 
-use super::{Draw, Mortal, Plan};
+use super::{Draw, Mortal, Place, Plan};
 use crate::Error;
 use crate::threads::batches;
 
@@ -15,7 +15,7 @@ pub(super) const KEYS_PER_BATCH: usize = 500;
 const SEATS_PER_S: f64 = 50_000.0;
 const LIFETIME_S: i64 = 86_400;
 
-/// `KEYS` are the hot key and the order's record. `ARGV` are the wallet, the order, the fare and the second counter.
+/// `KEYS` are the hot key and the order's record. `ARGV` are the wallet, the order, the fare and the second hot key.
 fn source(plan: &Plan) -> String {
     let (check, pay) = match plan.reads_wallet {
         true => (
@@ -31,8 +31,22 @@ fn source(plan: &Plan) -> String {
         Draw::BestSeat => "tonumber(redis.call('ZPOPMIN', KEYS[1])[1]) if not ticket then return false end",
         Draw::Outbox => "redis.call('RPUSH', KEYS[1], ARGV[2])",
         Draw::TwoCounters => "redis.call('INCR', KEYS[1]) assert(redis.call('INCR', ARGV[4]) == ticket)",
+        Draw::MovedSeat => {
+            "tonumber(redis.call('LMOVE', KEYS[1], ARGV[4], 'LEFT', 'RIGHT')) if not ticket then return false end"
+        }
     };
-    format!("{check}\nlocal ticket = {draw}\nredis.call('SET', KEYS[2], ticket)\n{pay}\nreturn ticket")
+    let copies = String::from_iter(plan.copies.iter().map(|place| {
+        let (command, owner, words) = match place {
+            Place::List => ("RPUSH", 1, "ticket"),
+            Place::Hash => ("HSET", 1, "ticket, ARGV[2]"),
+            Place::Stream => ("XADD", 4, "'*', ticket, ARGV[2]"),
+            Place::SeatMap => ("HSET", 4, "ticket, ARGV[2]"),
+        };
+        format!("redis.call('{command}', ARGV[{owner}] .. ':{place:?}', {words})\n")
+    }));
+    format!(
+        "{check}\nlocal ticket = {draw}\nredis.call('SET', KEYS[2], ticket)\n{pay}\n{copies}return ticket"
+    )
 }
 
 pub(super) struct Sale<'a> {
@@ -77,7 +91,7 @@ impl<'a> Sale<'a> {
         format!("{}tickets", self.prefixes[0])
     }
 
-    pub fn second_counter(&self) -> String {
+    pub fn second_hot_key(&self) -> String {
         format!("{}count", self.prefixes[self.prefixes.len() - 1])
     }
 
@@ -91,7 +105,7 @@ impl<'a> Sale<'a> {
 
     pub fn order(&self, buyer: usize, name: &str) -> (Transaction, Token) {
         let call = self.script.call(2).key(self.hot_key()).key(self.record(name));
-        let call = call.key(self.wallet(buyer)).arg(name).integer(FARE).arg(self.second_counter());
+        let call = call.key(self.wallet(buyer)).arg(name).integer(FARE).arg(self.second_hot_key());
         (Transaction::new().command(call), Token::new(self.record(name)))
     }
 
@@ -110,13 +124,19 @@ impl<'a> Sale<'a> {
         match self.plan.draw {
             Draw::TicketNumber => _ = set(&hot_key, 0, Mortal::Event).await?,
             Draw::TwoCounters => {
-                try_join_all([&hot_key, &self.second_counter()].map(|key| set(key, 0, Mortal::Event)))
+                try_join_all([&hot_key, &self.second_hot_key()].map(|key| set(key, 0, Mortal::Event)))
                     .await?;
             }
             Draw::BestSeat => {
                 for seats in batches(1..=self.seats(), 8 * KEYS_PER_BATCH) {
                     let add = |add: Command, seat| add.integer(seat).integer(seat);
                     client.write(seats.into_iter().fold(Command::new("ZADD").key(&hot_key), add)).await?;
+                }
+            }
+            Draw::MovedSeat => {
+                for seats in batches(1..=self.seats(), 8 * KEYS_PER_BATCH) {
+                    let push = Command::new("RPUSH").key(&hot_key);
+                    client.write(seats.into_iter().fold(push, Command::integer)).await?;
                 }
             }
             // A list cannot be empty, so the first order gets the number 2.

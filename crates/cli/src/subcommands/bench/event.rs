@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use skein_kestrel::event::{self, Draw, Mortal, Plan};
+use skein_kestrel::event::{self, Draw, Mortal, Place, Plan};
 
 use super::{Args, require_clean, show, write};
 
@@ -23,16 +23,20 @@ pub struct Options {
     /// Pay with GET and DECRBY, in place of REQUIRE and ADD
     #[arg(long)]
     read_wallets: bool,
+    /// Also write each ticket to these places, on other shards
+    #[arg(long, value_name = "PLACES", value_enum, value_delimiter = ',')]
+    copy_to: Vec<Place>,
     /// Give these keys a lifetime
     #[arg(long, value_name = "KEYS", value_enum, value_delimiter = ',')]
     lifetimes: Vec<Mortal>,
 }
 
 pub fn run(args: &Args, draw: Draw) -> anyhow::Result<()> {
-    let Options { buyers, read_wallets, lifetimes, .. } = &args.event;
+    let Options { buyers, read_wallets, copy_to, lifetimes, .. } = &args.event;
     let plan = Plan {
         draw,
         reads_wallet: *read_wallets,
+        copies: copy_to.iter().copied().collect(),
         lifetimes: lifetimes.clone(),
         buyers: buyers.unwrap_or(256),
         duration: args.duration.unwrap_or(Duration::from_secs(10)),
