@@ -82,6 +82,12 @@ impl<'a> Access<'_, 'a> {
         Ok(self.recorder.keep(step)?)
     }
 
+    /// Adds a write that fails only if its key has another type. It is taken to succeed, so that key need not be fetched.
+    pub fn append(&mut self, key: &[u8], op: impl Into<Op>) -> Result<(), Error> {
+        let step = self.step(key, op.into())?;
+        Ok(self.recorder.ignore(step).map(drop)?)
+    }
+
     /// The type of the key's value, if it exists.
     pub fn value_type(&mut self, key: &[u8]) -> Result<Option<ValueType>, Error> {
         Ok(if let Output::Type(value_type) = self.read(key, Op::Type)? { Some(value_type) } else { None })

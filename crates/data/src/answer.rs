@@ -6,7 +6,7 @@ use crate::failure::ScriptFailure;
 use crate::limits::MAX_OUTPUT_BYTES;
 use crate::output::OUTPUT_BYTES;
 use crate::record::Snapshot;
-use crate::{Answer, Due, Guess, Output, Rejection, RetryReason, StepError};
+use crate::{Answer, Blob, Due, Guess, Output, Rejection, RetryReason, ShardId, StepError};
 
 /// The result of certifying one shard's part.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub enum Verdict {
     TokenTooOld,
     /// The shard no longer serves all the part's keys and tokens. No step runs, and no token is looked at.
     Moved,
+    /// No shard's verdict. A decision is encoded with one of these behind its verdicts for each encoded part that its decider has
+    /// replaced. It needs level 4.
+    Revision(Box<(ShardId, Blob)>),
 }
 
 /// The result of certifying one shard's part of a batch.
@@ -120,7 +123,7 @@ impl Verdict {
             Self::SizesOnly(sizes) => OUTPUT_BYTES * sizes.len(),
             Self::WrongGuess(guesses) => OUTPUT_BYTES * guesses.len(),
             Self::Batch(batch) => batch.members.iter().map(|it| OUTPUT_BYTES + it.verdict.size_bytes()).sum(),
-            Self::No(_) | Self::TokenTooOld | Self::Moved => 0,
+            Self::No(_) | Self::TokenTooOld | Self::Moved | Self::Revision(_) => 0,
         }
     }
 
@@ -200,7 +203,7 @@ impl Answer {
                 Verdict::Stale(snapshot) => snapshots.push((**snapshot).clone()),
                 Verdict::ScriptFailed(failed) => failure = Some(failed.clone()),
                 Verdict::Batch(_) => is_batch = true,
-                Verdict::Moved => {}
+                Verdict::Moved | Verdict::Revision(_) => {}
             }
         }
         if verdicts.contains(&Verdict::Moved) {

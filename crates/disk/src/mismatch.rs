@@ -94,6 +94,7 @@ fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
         Verdict::DecidedByToken(_) => "a token that is used already".into(),
         Verdict::TokenTooOld => "a token that is too old".into(),
         Verdict::Due(_) => "a key that has expired".into(),
+        Verdict::Revision(_) => "no verdict".into(),
         Verdict::Moved => "a key of another shard".into(),
         Verdict::Stale(_) => "other results than its script saw".into(),
         Verdict::ScriptFailed(_) => "a script's error".into(),

@@ -251,7 +251,7 @@ mod tests {
             let id = TxnId { delegate, origin: Default::default(), incarnation: 1, sequence: number.into() };
             let timestamp = Timestamp { counter: id.sequence.pow(3), shard: 0 };
             let verdicts = (0..number % 3).map(|_| Verdict::Yes(Vec::new())).collect();
-            let outcome = Outcome::Decided(Arc::new(Decision { timestamp, verdicts, spans_origins: false }));
+            let outcome = Outcome::Decided(Arc::new(Decision::new(timestamp, verdicts)));
             let others = Vec::from_iter(number..number + number % 7);
             ends.insert(id, &outcome, others.iter().copied());
             model.insert(id, (outcome, others));

@@ -41,7 +41,7 @@ enum Note {
     Shared(Sharing),
 }
 
-/// The parts that a run of a script has left for the other shards. A later run may replace it only if it leaves the same.
+/// The parts that a run of a script has left for the other shards. A later run may replace it only if its own [fit](skein_data::script::fits) them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OtherParts {
     /// In the order of their shards.
@@ -52,12 +52,11 @@ pub struct OtherParts {
 
 impl OtherParts {
     /// Whether they are `parts`, whatever their notes.
-    pub fn are(&self, parts: impl IntoIterator<Item = (ShardId, Part)>) -> bool {
-        let mut own = self.parts.iter();
-        let is_next = |(shard, part): (ShardId, Part)| {
-            own.next().is_some_and(|(it, packed)| *it == shard && packed.0.starts_with(&Packed::new(&part).0))
+    pub fn are(&self, parts: &[(ShardId, Part)]) -> bool {
+        let is_same = |((it, packed), (shard, part)): (&(ShardId, Packed), &(ShardId, Part))| {
+            it == shard && packed.0.starts_with(&Packed::new(part).0)
         };
-        parts.into_iter().all(is_next) && own.next().is_none()
+        self.parts.len() == parts.len() && self.parts.iter().zip(parts).all(is_same)
     }
 
     /// Roughly the memory that they take.
@@ -79,7 +78,7 @@ pub struct AnnouncedReplies {
 
 /// An encoded part, as the log stores it. A follower decodes it only to apply it, which is off the thread that acks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Packed(Blob);
+pub struct Packed(pub(crate) Blob);
 
 #[expect(clippy::len_without_is_empty, reason = "no encoding is empty")]
 impl Packed {
@@ -164,7 +163,8 @@ impl PreparedPart {
         }
     }
 
-    fn decode(packed: Packed) -> postcard::Result<Self> {
+    /// The part with this encoding, which may have come from any peer.
+    pub fn decode(packed: Packed) -> postcard::Result<Self> {
         let (part, rest) = postcard::take_from_bytes(&packed.0)?;
         let note = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
         Ok(Self { note, ..Self::new(part, packed.into()) })

@@ -88,3 +88,15 @@ fn what_names_a_key_without_its_space_keeps_its_database() {
     // Release 0.3.0 knows the operations 0 to 3, and must fail here, or it would take the edits for those of database 0.
     assert_kept(change, b"\0\0\x013\x04\0\0\x01k\x02");
 }
+
+#[test]
+fn a_decision_has_its_revisions_behind_its_verdicts() {
+    let no_outputs = || skein_data::Verdict::Yes(Vec::new());
+    let plain = || skein_format::Decision::new(Default::default(), [no_outputs(), no_outputs()].into());
+    let part = PreparedPart::from(Part::default()).packed().clone();
+    let revised = skein_format::Decision { revisions: [(3, part.clone()), (5, part)].into(), ..plain() };
+    let golden = b"\0\0\x04\0\0\0\0\x0b\x03\x04\0\0\0\0\x0b\x05\x04\0\0\0\0\0";
+    assert_eq!(postcard::to_stdvec(&revised).unwrap(), golden);
+    assert_eq!(postcard::from_bytes(golden), Ok(revised));
+    assert_eq!(postcard::to_stdvec(&plain()).unwrap(), b"\0\0\x02\0\0\0\0\0");
+}

@@ -169,7 +169,7 @@ impl Learner {
                 multicast::Learned::Decided(timestamp, votes) => {
                     let spans_origins = votes.iter().any(|&(_, spans_origins)| spans_origins);
                     let verdicts = votes.into_iter().map(|(verdict, _)| verdict).collect();
-                    let decision = Decision { timestamp, verdicts, spans_origins };
+                    let decision = Decision { spans_origins, ..Decision::new(timestamp, verdicts) };
                     Learned::Outcome(Outcome::Decided(Arc::new(decision)))
                 }
             };

@@ -201,4 +201,6 @@ marks! {
     KeyWindowNarrowed,
     /// A replica began to suspect a shard's leader.
     Suspected,
+    /// A decider's last run had other steps for another shard, which the outcome carries.
+    PartRevised,
 }

@@ -1,6 +1,6 @@
 //! Lists.
 
-use skein_data::{End, ListOp, Output, Search};
+use skein_data::{End, Level, ListOp, Output, Search};
 
 use super::collections::{MultiPop, Parsed, Planned, at_least, end, one, pop_count, values};
 use crate::Args;
@@ -144,10 +144,15 @@ fn move_element(args: Args<'_>, from: End, to: End) -> Procedure<'_> {
         if moved.items().is_empty() {
             return Ok(Output::Nil);
         }
-        // An empty range checks the type, and does not conflict with others who push or pop there.
-        data.read(destination, ListOp::Range(1, 0))?;
         // Pushing first keeps the deadline of a list of one element that is moved onto itself.
-        data.write(destination, ListOp::Push { end: to, elements: moved.elements(), creates: true })?;
+        let push = ListOp::Push { end: to, elements: moved.elements(), creates: true };
+        if data.level >= Level::DATABASES {
+            data.append(destination, push)?;
+        } else {
+            // An empty range checks the type, and does not conflict with others who push or pop there.
+            data.read(destination, ListOp::Range(1, 0))?;
+            data.write(destination, push)?;
+        }
         data.write(source, ListOp::Pop(from, 1))?;
         Ok(moved)
     })

@@ -1,7 +1,7 @@
 //! What a request does about keys that change between its runs and their commits.
 //!
 //! If the [hottest](crate::heat) are all on one shard, that is its **decider**: its leader runs the script again once the others have voted.
-//! This fails if the other shards' steps change too, or if the script is too slow for a leader. The request then waits for a [`Turn`].
+//! This fails if the other shards' new steps do not [fit](skein_data::script::fits), or if the script is too slow for a leader. The request then waits for a [`Turn`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -149,7 +149,7 @@ impl Contention {
         contended.for_each(|key| hot.heat.note_attempt(key, host.monotonic_us()));
     }
 
-    /// A node soon lets a script try a decider again, unless its runs keep writing other things on other shards.
+    /// A node soon lets a script try a decider again, unless its runs keep writing other keys or amounts on other shards.
     fn keep_line_if_needed(&mut self, run: &Run, program: &Transaction, host: &dyn ScriptHost) -> Option<()> {
         let (key, slots, read) =
             (&self.turn.as_ref()?.key, host.slot_map(), BTreeSet::from_iter(run.decisive_keys()));
@@ -157,7 +157,12 @@ impl Contention {
             step.op.writes() && !read.contains(&step.key) && slots.shard_of(&step.key) != slots.shard_of(key)
         };
         let mut hasher = DefaultHasher::new();
-        let count = run.steps.iter().filter(is_elsewhere).inspect(|step| step.hash(&mut hasher)).count();
+        let may_be_revised = program.may_be_revised();
+        let hash = |step: &&Step| match may_be_revised && !step.op.uses_table() {
+            true => (&step.key, step.op.without_values().as_ref().unwrap_or(&step.op)).hash(&mut hasher),
+            false => step.hash(&mut hasher),
+        };
+        let count = run.steps.iter().filter(is_elsewhere).inspect(hash).count();
         let (last_count, last_hash) = self.writes_elsewhere.replace((count, hasher.finish()))?;
         // A run with fewer writes may only have ended early on a guess.
         if count == last_count && hasher.finish() != last_hash {

@@ -3,11 +3,12 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use skein_data::{Precision, ShardId, Timestamp, Verdict};
 use smallvec::SmallVec;
 
-use crate::{Ballot, Index, TxnId};
+use crate::{Ballot, Index, Packed, PreparedPart, TxnId};
 
 /// The shards that a transaction touches, in ascending order.
 pub type Destinations = SmallVec<[ShardId; 4]>;
@@ -144,7 +145,7 @@ pub enum Outcome {
 }
 
 /// A transaction's place in the order, and each shard's verdict.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Decision {
     /// The final timestamp.
     pub timestamp: Timestamp,
@@ -153,11 +154,59 @@ pub struct Decision {
     /// One of the votes [spans origins](Vote::spans_origins). Equality ignores this, because another node may have
     /// reached the same decision from an earlier vote.
     pub spans_origins: bool,
+    /// The parts that its decider's last run has left in place of those that these shards have proposed. The verdicts are on these.
+    pub revisions: Box<[(ShardId, Packed)]>,
+}
+
+/// A decision as it is encoded, with its [revisions](Verdict::Revision) behind its verdicts.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "Decision")]
+struct StoredDecision<V> {
+    timestamp: Timestamp,
+    verdicts: V,
+    spans_origins: bool,
+}
+
+struct StoredVerdicts<'a>(&'a Decision);
+
+impl Serialize for StoredVerdicts<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Decision { verdicts, revisions, .. } = self.0;
+        let mut all = serializer.serialize_seq(Some(verdicts.len() + revisions.len()))?;
+        verdicts.iter().try_for_each(|verdict| all.serialize_element(verdict))?;
+        for (shard, part) in revisions {
+            all.serialize_element(&Verdict::Revision(Box::new((*shard, part.0.clone()))))?;
+        }
+        all.end()
+    }
+}
+
+impl Serialize for Decision {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { timestamp, spans_origins, .. } = *self;
+        StoredDecision { timestamp, verdicts: StoredVerdicts(self), spans_origins }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Decision {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let StoredDecision { timestamp, mut verdicts, spans_origins } =
+            StoredDecision::<SmallVec<[Verdict; 2]>>::deserialize(deserializer)?;
+        let mut revisions = Vec::new();
+        while let [_, .., Verdict::Revision(revision)] = &verdicts[..] {
+            let part = Packed(revision.1.clone());
+            PreparedPart::decode(part.clone()).map_err(de::Error::custom)?;
+            revisions.insert(0, (revision.0, part));
+            verdicts.pop();
+        }
+        Ok(Self { timestamp, verdicts, spans_origins, revisions: revisions.into() })
+    }
 }
 
 impl PartialEq for Decision {
     fn eq(&self, other: &Self) -> bool {
-        (self.timestamp, &self.verdicts) == (other.timestamp, &other.verdicts)
+        (self.timestamp, &self.verdicts, &self.revisions)
+            == (other.timestamp, &other.verdicts, &other.revisions)
     }
 }
 
@@ -165,7 +214,7 @@ impl Eq for Decision {}
 
 impl Hash for Decision {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.timestamp, &self.verdicts).hash(state);
+        (self.timestamp, &self.verdicts, &self.revisions).hash(state);
     }
 }
 
@@ -177,9 +226,21 @@ impl Outcome {
 }
 
 impl Decision {
+    /// One that spans no origins, and replaces no part.
+    pub fn new(timestamp: Timestamp, verdicts: SmallVec<[Verdict; 2]>) -> Self {
+        Self { timestamp, verdicts, spans_origins: false, revisions: Box::default() }
+    }
+
+    /// The part that `shard` delivers, if that is not the one which it has proposed.
+    #[inline]
+    pub fn revision(&self, shard: ShardId) -> Option<&Packed> {
+        self.revisions.iter().find(|(other, _)| *other == shard).map(|(_, part)| part)
+    }
+
     /// Its approximate size in a message or in the log.
     pub fn size_bytes(&self) -> u64 {
-        self.verdicts.iter().map(|verdict| verdict.size_bytes() as u64).sum()
+        let revisions = self.revisions.iter().map(|(_, part)| part.len());
+        self.verdicts.iter().map(Verdict::size_bytes).chain(revisions).sum::<usize>() as u64
     }
 
     /// How many transactions it counts as toward `Limits::forget_batch`. Shards keep its

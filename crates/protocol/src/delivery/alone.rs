@@ -9,12 +9,13 @@
 use std::sync::Arc;
 
 use skein_data::{Applied, Timestamp, TokenWindow, Verdict, View};
-use smallvec::{SmallVec, smallvec};
+use smallvec::smallvec;
 
 use super::certify::Run;
 use super::ends::Unannounced;
 use super::flow::PartCosts;
 use super::overlay::Located;
+use super::revising::Settled;
 use super::timekeeping::TokenDate;
 use super::{Env, Open, Owner, Queues, Scheduler};
 use crate::context::Context;
@@ -39,7 +40,7 @@ impl Scheduler {
         applied: Applied,
         env: &mut Env,
     ) -> Unannounced {
-        let decide = |verdict| Decision { timestamp, verdicts: smallvec![verdict], spans_origins: false };
+        let decide = |verdict| Decision::new(timestamp, smallvec![verdict]);
         self.deliver_unvoted(id, part, applied, decide, TokenDate::new(window, window), env)
     }
 
@@ -122,33 +123,33 @@ impl Scheduler {
         if let Some(objection) = self.open[&id].lacks_room(id, part.disk_bytes(&applied), env) {
             return self.abandon_after_run(id, objection, &applied, env);
         }
-        self.deliver_in_turn(id, window, applied, &[], env);
+        self.deliver_in_turn(id, window, applied, Settled::default(), env);
     }
 
-    /// Delivers a transaction that has run at `window`. It keeps its keys until that has committed. If it has other shards,
-    /// `others` are their verdicts, and its run is not settled yet.
+    /// Delivers a transaction that has run at `window`. It keeps its keys until that has committed. If it has `others`,
+    /// its run is not settled yet.
     pub(super) fn deliver_in_turn(
         &mut self,
         id: TxnId,
         window: TokenWindow,
         mut applied: Applied,
-        others: &[Verdict],
+        others: Settled,
         env: &mut Env,
     ) {
         let &Open { ref proposed, ref part, lock, .. } = &self.open[&id];
         let (part, timestamp, logged) = (part.clone(), self.conflicts.floor(lock), proposed.window);
         let own = proposed.destinations.partition_point(|&shard| shard < env.cx.me.shard);
-        let mut verdicts = SmallVec::from_iter(others.iter().cloned());
-        if !others.is_empty() {
+        let (is_alone, Settled { mut verdicts, revisions }) = (others.verdicts.is_empty(), others);
+        if !is_alone {
             verdicts.insert(own, applied.verdict.clone());
             applied.settle(&part, window, &verdicts);
         }
-        if window.now_ms != logged.now_ms || (!others.is_empty() && applied.depends_on_time()) {
+        if window.now_ms != logged.now_ms || (!is_alone && applied.depends_on_time()) {
             self.date(id, window.now_ms, env);
         }
         let decide = |verdict| {
-            let verdicts = if others.is_empty() { smallvec![verdict] } else { verdicts };
-            Decision { timestamp, verdicts, spans_origins: false }
+            let verdicts = if is_alone { smallvec![verdict] } else { verdicts };
+            Decision { revisions: revisions.into(), ..Decision::new(timestamp, verdicts) }
         };
         let delivered = self.deliver_unvoted(id, &part, applied, decide, TokenDate::new(logged, window), env);
         self.ends.announce_on_commit(id, Some(delivered));

@@ -3,26 +3,25 @@
 //! The decider's part comes with the script and with the [other parts](crate::OtherParts). If it is fresh and has no rivals, its
 //! leader votes as usual. Otherwise the script keeps its place, without a vote, until its timestamp is final and the votes of all
 //! other shards count. It then holds all its locks, and the leader runs it again, like a [script](super::scripts) of one shard. If
-//! that run leaves the other parts as they were, their votes hold for it too, and the leader logs the new steps and the delivery.
+//! that run's other parts are the same or [fit](super::revising), their votes hold for it too, and the leader logs the new steps and the delivery.
 //! The next script runs at once, so the rate at a hot key does not depend on the network.
 //!
 //! - Nobody can reach another outcome, because this shard has not voted. That holds only for the leader which has proposed
 //!   the part, and only before its first vote. The script is not logged, and is dropped with that vote.
 //! - Nobody is told the outcome before the delivery has committed, and until then only such scripts pass it.
-//! - A successor that finds the new steps without the delivery votes on them. They fit the other parts as well as the old ones.
+//! - A successor that finds the new steps without the delivery votes on them. That happens only if they leave the other parts as they were.
 //! - Until then the leader may [abandon](super::abandoning) the script, so the failure of another shard leaves no hot key in doubt.
 //!
 //! If another shard's part needs a [date](super::dating), it waits for word of this shard's lock. Then this leader votes after all,
 //! unless it has a valid [offer](super::offers).
 
-use std::sync::Arc;
-
 use skein_data::script::seen_keys;
-use skein_data::{Applied, Claim, Key, Map, Sharing, Timestamp, TokenWindow, Verdict, View, run_within};
+use skein_data::{Applied, Claim, Key, Map, Timestamp, TokenWindow, Verdict, View, run_within};
 
 use super::certify::Run;
 use super::flow::PartCosts;
-use super::scripts::{NoRerun, Rerunning};
+use super::revising::Settled;
+use super::scripts::NoRerun;
 use super::{Env, LockId, Open, Queues, Runner, Scheduler, Stage, queues};
 use crate::context::Context;
 use crate::learner::Others;
@@ -77,7 +76,7 @@ impl Scheduler {
         });
         match others.filter(|_| self.open[&id].progress.is_final()) {
             Some(Others::Voted(verdicts)) => {
-                self.run_last(id, timestamp, &verdicts, is_contended, store, env)
+                self.run_last(id, timestamp, Settled::of(verdicts), is_contended, store, env)
             }
             Some(Others::NeedVote) => self.leave_to_vote(id),
             None if is_contended || matches!(self.open[&id].stage, Stage::DecideLast(_)) => {}
@@ -112,7 +111,7 @@ impl Scheduler {
         &mut self,
         id: TxnId,
         timestamp: Timestamp,
-        others: &[Verdict],
+        mut others: Settled,
         is_contended: bool,
         store: &impl View,
         env: &mut Env,
@@ -123,13 +122,14 @@ impl Scheduler {
         let budget = env.cx.settings.limits.budget(self.throttle.allowance(env));
         let is_stale = (is_contended && self.contended.was_amended)
             || old.is_stale(window.time(), budget, &self.overlay.over(store));
-        let may_commit = !others.iter().any(|verdict| matches!(verdict, Verdict::Stale(_)));
-        let rerun =
-            ((is_stale || is_timed) && may_commit).then(|| self.runner().rerun_own(id, window, store, env));
+        let may_commit = !others.verdicts.iter().any(|verdict| matches!(verdict, Verdict::Stale(_)));
+        let rerun = ((is_stale || is_timed) && may_commit)
+            .then(|| self.runner().rerun_last(id, &others, window, store, env));
         let amended = match rerun {
             Some(Err(NoRerun::Throttled)) => return self.throttle.defer(id, None, false, env.cx),
-            Some(Ok(fresh)) if is_timed || fresh != old => {
-                self.keys_to_take(id, &fresh, env.cx).map(|keys| (fresh, keys))
+            Some(Ok((fresh, revised))) if is_timed || fresh != old || !revised.revisions.is_empty() => {
+                let keys = self.keys_to_take(id, &fresh, env.cx);
+                keys.inspect(|_| others = revised).map(|keys| (fresh, keys))
             }
             Some(Ok(_) | Err(NoRerun::Impossible)) | None => None,
         };
@@ -154,43 +154,19 @@ impl Scheduler {
             return self.abandon_after_run(id, objection, &run, env);
         }
         match amended {
-            Some((fresh, keys)) => self.amend(id, fresh, keys, env),
+            Some(amended) => self.amend(id, amended, !others.revisions.is_empty(), env),
             None if self.open[&id].has_lapsed(env.cx) => {
                 return self.abandon(id, Mark::AbandonedOutdated, env);
             }
             None => {}
         }
         env.cx.mark(Mark::DecidedLast);
+        others.revisions.iter().for_each(|_| env.cx.mark(Mark::PartRevised));
         self.deliver_in_turn(id, window, run, others, env);
     }
 }
 
 impl Runner<'_> {
-    /// This shard's part of a new run, if that leaves the others as they are.
-    fn rerun_own(
-        &mut self,
-        id: TxnId,
-        window: TokenWindow,
-        store: &impl View,
-        env: &mut Env,
-    ) -> Result<Arc<PreparedPart>, NoRerun> {
-        let Open { part, stage, .. } = &self.open[&id];
-        let (old, program) = (part.clone(), stage.script().cloned().expect("only a script is run again"));
-        let others = old.others.as_ref().expect("a decider is told the other parts");
-        let mut parts = self.rerun(&program, Rerunning::Last(window.time(), &others.records), store, env)?;
-        let own = parts.iter().position(|(shard, _)| *shard == env.cx.me.shard).ok_or(NoRerun::Impossible)?;
-        // The other shards rely on the spans of the old run.
-        if let Some(sharing) = old.sharing().filter(|sharing| sharing.is_loose()) {
-            let all = Vec::from_iter(parts.iter().map(|(shard, part)| (*shard, part)));
-            if Sharing::of(&all, &Vec::from_iter(sharing.starts()))[own] != *sharing {
-                return Err(NoRerun::Impossible);
-            }
-        }
-        let (_, fresh) = parts.remove(own);
-        let is_same = others.are(parts) && !fresh.is_cross_shard_read;
-        is_same.then(|| Arc::new(old.with_steps_of(fresh))).ok_or(NoRerun::Impossible)
-    }
-
     fn run_unsettled(
         &self,
         part: &PreparedPart,

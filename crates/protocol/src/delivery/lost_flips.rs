@@ -48,7 +48,7 @@ impl Scheduler {
             return false;
         }
         let verdicts = [(); 2].map(|()| Verdict::Yes(Vec::new())).into();
-        let decision = Arc::new(Decision { timestamp, verdicts, spans_origins: true });
+        let decision = Arc::new(Decision { spans_origins: true, ..Decision::new(timestamp, verdicts) });
         self.on_learned(id, &Learned::Outcome(Outcome::Decided(decision)), env);
         true
     }

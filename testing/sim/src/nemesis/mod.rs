@@ -24,7 +24,7 @@ mod workload;
 use std::collections::BTreeMap;
 
 use skein_data::ShardId;
-use skein_protocol::NodeId;
+use skein_protocol::{Mark, NodeId};
 
 pub use self::databases::seed_with_databases;
 pub(crate) use self::databases::without_databases;
@@ -168,7 +168,10 @@ enum Action {
 
 impl TriggerRate {
     fn draw(percents: &[u64], times: &[u64], rng: &mut Rng) -> Self {
-        Self { percents: Trigger::all().map(|_| rng.pick(percents)).collect(), left: rng.pick(times) }
+        // Later marks have a generator of their own, so that adding one leaves each seed's other draws as they were.
+        let (mut later, last) = (Rng::new(rng.clone().any()), Trigger::Mark(Mark::Suspected).number());
+        let pick = |it: Trigger| if it.number() > last { later.pick(percents) } else { rng.pick(percents) };
+        Self { percents: Trigger::all().map(pick).collect(), left: rng.pick(times) }
     }
 
     fn fires(&mut self, trigger: Trigger, rng: &mut Rng) -> bool {

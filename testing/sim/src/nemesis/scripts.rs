@@ -278,6 +278,23 @@ const BOOKINGS: &[&str] = &[
      redis.call('ADD', KEYS[6], ARGV[2])
      if ARGV[2] % 2 == 0 then redis.call('PEXPIRE', KEYS[6], ARGV[4]) end
      return ticket",
+    // The ticket is written on the other shard, unless the event has sold out for the moment.
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     if ticket % 7 == 0 then return 0 end
+     redis.call('REQUIRE', KEYS[6], 'GE', ARGV[3])
+     redis.call('SET', KEYS[4], ticket)
+     return ticket",
+    // It goes to a list there, after a search of any length. Some buyers then look at that list.
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     for _ = 1, ticket % 3 do redis.call('EXISTS', KEYS[2]) end
+     redis.call('RPUSH', KEYS[4] .. '!', ticket)
+     if ARGV[2] % 2 == 0 then redis.call('REQUIRE', KEYS[6], 'GE', ARGV[3]) end
+     return {ticket, ARGV[2] == '3' and redis.call('LPOP', KEYS[4] .. '!')}",
+    // It is written to a counter there, which is then tested, or to a key that it chooses.
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     redis.call('SET', KEYS[ARGV[2] % 2 == 0 and 6 or 4 + ticket % 2], ticket % 2 == 0 and ARGV[3] or 0)
+     redis.call('REQUIRE', KEYS[6], 'GE', ARGV[3])
+     return ticket",
     // Both shards are hot.
     "return {redis.call('APPEND', KEYS[1], ARGV[1]), redis.call('APPEND', KEYS[4], ARGV[1])}",
 ];

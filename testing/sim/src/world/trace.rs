@@ -174,7 +174,11 @@ fn verdict(verdict: &Verdict) -> String {
         Verdict::Yes(found) => format!("yes{}", outputs(found)),
         Verdict::No(rejection) => format!("no ({rejection:?})"),
         Verdict::DecidedByToken(_) | Verdict::TokenTooOld => "overruled by the token".into(),
-        Verdict::Due(_) | Verdict::SizesOnly(_) | Verdict::WrongGuess(_) | Verdict::Moved => {
+        Verdict::Due(_)
+        | Verdict::SizesOnly(_)
+        | Verdict::WrongGuess(_)
+        | Verdict::Moved
+        | Verdict::Revision(_) => {
             format!("{verdict:?}")
         }
         Verdict::Batch(batch) => {

@@ -44,10 +44,10 @@ impl Facts {
     pub fn on_reply(&mut self, ticket: Ticket, reply: &Result<Answer, Refusal>) {
         match reply {
             Ok(Answer::Committed(outputs)) => {
-                let length = |at: usize| match &outputs[at].1 {
+                let length = |at: usize| match &outputs[at % outputs.len()].1 {
                     Output::Integer(length) => *length,
-                    // A script's reply, such as `:1`.
-                    Output::String(reply) => i64::from(reply[1] - b'0'),
+                    // A script's reply, such as `:1`, or `:11` for both keys.
+                    Output::String(reply) => i64::from(reply[1 + at / outputs.len()] - b'0'),
                     _ => 0,
                 };
                 self.surprise |= self.lengths[ticket as usize].replace([length(0), length(1)]).is_some();

@@ -14,7 +14,9 @@
 //! last. It is either shard, and the second transaction is such a script or a plain one. In a fourth the keys also have lifetimes, so
 //! the other shard makes an offer.
 //!
-//! In a fifth, a client also reads at the doomed leader, and asks a follower as its witness, each at any point. That leader may be cut off
+//! In `no_course_of_revisions`, the script writes to the other shard's key too, so the outcome carries that shard's new part.
+//!
+//! In the last, a client also reads at the doomed leader, and asks a follower as its witness, each at any point. That leader may be cut off
 //! from everybody, and there is one stall less.
 //!
 //! Timers fire when nothing else can happen. All that is held up comes through after [`STORMY_TICKS`] of them, and by
@@ -42,6 +44,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use crate::facts::Facts;
 use crate::node::{Input, Kept, Node, Nodes};
 use crate::reader::Reader;
+use crate::scripts::Script;
 
 const TICK_US: u64 = 10_000;
 const STORMY_TICKS: u8 = 2;
@@ -67,6 +70,7 @@ enum Kind {
         count: Ticket,
         decider: usize,
         has_lifetimes: bool,
+        script: Script,
     },
 }
 
@@ -194,11 +198,12 @@ impl Case {
             let steps = ops.into_iter().flatten().flat_map(|ops| KEYS.map(Key::data).into_iter().zip(ops));
             let mut steps =
                 Vec::from_iter(steps.zip(0..).map(|((key, op), position)| Step { position, key, op }));
-            if let Kind::Scripts { count, decider, .. } = kind
+            if let Kind::Scripts { count, decider, script, .. } = kind
                 && ticket < count
             {
-                let (source, key) = ("return redis.call('APPEND', KEYS[1], 'x')", Key::data(KEYS[decider]));
-                steps[decider].op = skein_sim::eval(source, &[key], &[], true);
+                let keys = [decider, 1 - decider].map(|shard| Key::data(KEYS[shard]));
+                steps[decider].op = skein_sim::eval(script.source(), &keys, &[], true);
+                steps.retain(|step| script == Script::OneKey || step.key == keys[0]);
             }
             Transaction { steps, token: None }
         };
@@ -380,6 +385,7 @@ impl Model for Case {
             Property::<Self>::always("agreement", |_, state| !state.facts.disagreement),
             Property::<Self>::always("strict serializability", |_, state| {
                 state.facts.is_strictly_serializable()
+                    && !state.nodes.iter().any(|node| node.stores_a_guess())
             }),
             Property::<Self>::always("fresh reads", |_, State { reader, .. }| {
                 !(reader.is_confirmed() && reader.has_found_too_little())
@@ -403,7 +409,7 @@ impl Model for Case {
                 "a timestamp changes, a new leader dates, or a shard decides last",
                 |case, state| match case.kind {
                     Kind::Plain | Kind::Witnessed => state.has_marked(Mark::Revoted),
-                    Kind::Scripts { .. } => state.has_marked(Mark::DecidedLast),
+                    Kind::Scripts { script, .. } => state.has_marked(script.mark()),
                     Kind::Dated => state.nodes[DOOMED + 1..].iter().any(|node| has_marked(node, Mark::Dated)),
                 },
             ),
@@ -442,23 +448,28 @@ fn no_dated_course_breaks_an_invariant() {
 
 /// A test for each case, so that a wide search can give each a process of its own.
 macro_rules! script_cases {
-    ($has_lifetimes:literal) => {
-        script_cases!($has_lifetimes: one_on_shard_0 1 0, one_on_shard_1 1 1, two_on_shard_0 2 0, two_on_shard_1 2 1);
+    ($script:ident, $has_lifetimes:literal) => {
+        script_cases!($script, $has_lifetimes: one_on_shard_0 1 0, one_on_shard_1 1 1, two_on_shard_0 2 0, two_on_shard_1 2 1);
     };
-    ($has_lifetimes:literal: $($name:ident $count:literal $decider:literal),*) => {$(
+    ($script:ident, $has_lifetimes:literal: $($name:ident $count:literal $decider:literal),*) => {$(
         #[test]
         fn $name() {
-            let kind = crate::Kind::Scripts { count: $count, decider: $decider, has_lifetimes: $has_lifetimes };
+            let (script, has_lifetimes) = (crate::Script::$script, $has_lifetimes);
+            let kind = crate::Kind::Scripts { count: $count, decider: $decider, has_lifetimes, script };
             crate::search(crate::Case::new(kind));
         }
     )*};
 }
 
 mod no_course_of_scripts_breaks_an_invariant {
-    script_cases!(false);
+    script_cases!(OneKey, false);
+}
+
+mod no_course_of_revisions_breaks_an_invariant {
+    script_cases!(Copy, false);
 }
 
 /// CI allows these no stall. With one, a single case outgrows 34 GiB.
 mod no_offer_breaks_an_invariant {
-    script_cases!(true);
+    script_cases!(OneKey, true);
 }

@@ -82,6 +82,11 @@ pub struct Node {
 }
 
 impl Node {
+    /// Each of the two transactions adds one byte to a key.
+    pub fn stores_a_guess(&self) -> bool {
+        self.store.values().any(|record| record.string().is_some_and(|value| value.len() > 2))
+    }
+
     pub fn replica(&self) -> MutexGuard<'_, Replica> {
         self.replica.lock().expect("no thread has panicked")
     }

@@ -2,7 +2,35 @@
 
 use skein_data::script::{ScriptRun, Snapshot, Source};
 use skein_data::{Key, Record, ShardTime, SlotMap, Transaction, Value, Version};
-use skein_protocol::Prepared;
+use skein_protocol::{Mark, Prepared};
+
+/// What a script does. Its first key is the decider's. If it writes both, its reply has their lengths as its digits.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Script {
+    /// It appends to that key, and a plain command to the other.
+    OneKey,
+    /// It also makes the other as long as the first.
+    Copy,
+}
+
+impl Script {
+    pub fn source(self) -> &'static str {
+        match self {
+            Self::OneKey => "return redis.call('APPEND', KEYS[1], 'x')",
+            Self::Copy => {
+                "local n = redis.call('APPEND', KEYS[1], 'x') redis.call('SET', KEYS[2], ('x'):rep(n)) return 11 * n"
+            }
+        }
+    }
+
+    /// What some course must come to.
+    pub fn mark(self) -> Mark {
+        match self {
+            Self::OneKey => Mark::DecidedLast,
+            Self::Copy => Mark::PartRevised,
+        }
+    }
+}
 
 /// A wrong guess at first, and later what the last stale attempt has brought.
 struct Known<'a> {
