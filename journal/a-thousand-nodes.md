@@ -76,3 +76,15 @@ A shard's threads wake about 900 times a second at this load, which takes 24 cor
 
 **A wrong guess.** Each doubling of a process's table of descriptors stalled it for 18 to 32 ms, so that is now grown at the start. But f1ff4be3 has that, and three runs without it on another machine were no worse:
 unanswered, 677 and 278.
+
+## Fewer heartbeats
+
+Counting at 101 shards showed that a booking came with 6.6 rounds, of which only 2.2 had a block. The others were heartbeats, and with those went 3.4 pings and as many answers. At six bookings a second, a shard is never idle, and hardly ever busy.
+So more than 100 shards on one machine now send a heartbeat every 70 ms, not 25. The same command as above, a46cc28d and that change alone in turn, on 32 quiet cores:
+
+| | Median | Cross-shard p99 | Bystanders' p99 | Affected p99 | CPU for a booking, ms | Commits again after | Held |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 23.4, 20.1, 18.4 | 111, 88, 136 | 88, 41, 70 | 98, 97, 77 | 12.1, 11.9, 11.9 | 63, 82, 83 | Never |
+| After | 12.8, 12.8, 12.5 | **30, 28, 25** | 21, 21, 21 | 39, 44, 44 | 8.4, 8.4, 8.1 | 141, 140, 139 | **Always** |
+
+Every audit was clean. The killed leader's shard commits again later, which I did not explain: its followers see its connections close, and need no heartbeat for that. A paused leader is found 45 ms later by design, and that was not run.
