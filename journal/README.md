@@ -79,6 +79,7 @@ The `Status:` line under each title says whether the entry still applies.
 - [A read in two delays, and why no rate holds at 5 ms](witnesses.md)
 - [Convoys](convoys.md)
 - [Which messages should cross between shards, and who should carry them?](carrying-packets.md)
+- [Followers that carry what no client waits for](carriers.md)
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)
 - [Surges at a busy leader](surges.md)

@@ -1,6 +1,6 @@
 # Which messages should cross between shards, and who should carry them?
 
-Status: measured. Followers that carry for every shard are rejected; the star and relief for the busiest leader are still to be built.
+Status: measured. Followers that carry everything are rejected. [What they carry now](carriers.md) came of it.
 
 At 157,000 bookings a second on 180 two-core servers, 0.3.0 misses its bound. Its leaders' machines handle 13,000 packets a second, and its followers' 2,000.
 

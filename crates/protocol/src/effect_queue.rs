@@ -29,6 +29,17 @@ impl EffectQueue {
         });
     }
 
+    /// The messages among them, each with its receiver.
+    pub fn sends(&self) -> impl Iterator<Item = (NodeId, &Message)> {
+        self.0
+            .iter()
+            .filter_map(|it| if let Queued::Send(to, message) = it { Some((*to, message)) } else { None })
+    }
+
+    pub fn retain_sends(&mut self, mut keeps: impl FnMut(NodeId, &Message) -> bool) {
+        self.0.retain(|it| if let Queued::Send(to, message) = it { keeps(*to, message) } else { true });
+    }
+
     #[inline(always)]
     pub fn pop(&mut self) -> Option<Effect> {
         Some(match pop_rewinding(&mut self.0)? {

@@ -16,12 +16,14 @@
 //! - `active_expiry` has the delegate expire keys that nobody touches.
 //! - `waiters` keeps leaders told of the clients that are blocked on their keys.
 //! - `routing` finds each shard's leader.
+//! - `carrying` has followers take packets off a leader that has too many.
 //! - `replica` wires them together.
 //! - `admission` is where a host keeps its clients' requests until the replica has time for them.
 
 mod active_expiry;
 mod admission;
 mod arrivals;
+mod carrying;
 mod channels;
 mod context;
 mod delegate;
@@ -52,6 +54,7 @@ mod waiters;
 mod warming;
 
 pub use admission::{Admission, TURN_REQUESTS};
+pub use carrying::PacketBudget;
 pub use effect::{Effect, Event, Heard, ScanChunk, Ticket};
 pub use fetch::{Fetch, Fetched};
 pub use group::Finding;

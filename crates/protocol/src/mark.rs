@@ -203,4 +203,14 @@ marks! {
     Suspected,
     /// A decider's last run had other steps for another shard, which the outcome carries.
     PartRevised,
+    /// A follower was given messages for a leader that no client waits for.
+    PatientParcel,
+    /// A follower was given messages that a client waits for.
+    UrgentParcel,
+    /// A leader found a follower too far behind to carry messages.
+    CarrierShunned,
+    /// Messages that had been given to a follower were sent again directly.
+    ParcelResent,
+    /// A node stopped using carriers with another, because a message between them may have been lost.
+    WentDirect,
 }

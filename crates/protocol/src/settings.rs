@@ -51,6 +51,8 @@ pub struct Settings {
     /// Only leaders talk to other shards, unless one fails. That takes a fifth of the links, and pays where hundreds of nodes share a machine. Elsewhere it
     /// is off, for it adds a message delay to a quiet commit, and `retry_us` to an idle shard's failover. See `journal/a-thousand-nodes.md`.
     pub spares_links: bool,
+    /// Beyond this a leader has its followers carry packets. `None` where nodes share machines, since that only adds to their work.
+    pub packet_budget: Option<crate::PacketBudget>,
     /// Which transactions wait for one another.
     pub order: skein_format::Order,
     /// How long tokens are kept.
@@ -90,6 +92,7 @@ impl Settings {
             awaits_restore: false,
             shares_hosts: true,
             spares_links: false,
+            packet_budget: None,
             order: skein_format::Order::ConflictAware,
             keep_tokens_ms: 3_600_000,
             reservation_us: 100 * MS,

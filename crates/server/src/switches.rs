@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::{fs, io};
 
 use serde::Deserialize;
-use skein_protocol::FixedPace;
+use skein_protocol::{FixedPace, PacketBudget};
 
 /// How often the file is read.
 const READ_US: u64 = 100_000;
@@ -15,6 +15,9 @@ const READ_US: u64 = 100_000;
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct Switches {
     pub pace: FixedPace,
+    /// Replaces the budget that the cores give, also where nodes share a machine and so have none. There carriers only add work, so this
+    /// is for counting packets, or for a control with huge numbers. See `journal/carriers.md`.
+    pub carry: Option<PacketBudget>,
 }
 
 pub(crate) struct SwitchFile {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use humantime::parse_duration;
-use skein_sim::fleet::{Fleet, FleetFault, Hosts};
+use skein_sim::fleet::{Fleet, FleetFault, Hosts, PacketBudget};
 
 /// What the target's 60 shards are offered, for each shard.
 const RATE_PER_SHARD: u64 = 2_620;
@@ -31,6 +31,15 @@ pub struct Args {
     /// The mean time of a sync
     #[arg(long, value_name = "TIME", default_value = "200us", value_parser = parse_duration)]
     sync: Duration,
+    /// What each packet takes of its machine's tunnel, whether sent or received
+    #[arg(long, value_name = "TIME", default_value = "35us", value_parser = parse_duration)]
+    tunnel: Duration,
+    /// The noisy machines of the clients [default: two for every five shards]
+    #[arg(long)]
+    generators: Option<u16>,
+    /// The cores that a leader's budget of packets is for. With 0, its followers never carry any
+    #[arg(long, default_value = "2")]
+    budget_cores: u32,
     /// A fault to inject a third into the run. Only later bookings then count
     #[arg(long, value_parser = PossibleValuesParser::new(FleetFault::NAMED.map(|(name, _)| name)).try_map(fault_named))]
     fault: Option<FleetFault>,
@@ -61,13 +70,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "that is over 3 million bookings; lower --rate or --duration"
     );
     ensure!(args.sync <= Duration::from_millis(50), "give a --sync of at most 50ms");
-    let hosts = Hosts { steal_percent: args.steal, sync_us: args.sync.as_micros() as u64 };
+    ensure!(args.tunnel <= Duration::from_millis(1), "give a --tunnel of at most 1ms");
+    let hosts = Hosts {
+        steal_percent: args.steal,
+        sync_us: args.sync.as_micros() as u64,
+        tunnel_us: args.tunnel.as_micros() as u64,
+        generators: args.generators.unwrap_or(2 * shards / 5),
+    };
     let fleet = Fleet {
         shards,
         rate,
         duration_us: args.duration.as_micros() as u64,
         hosts,
         has_witnesses: !args.no_witnesses,
+        packet_budget: (args.budget_cores > 0).then(|| PacketBudget::of_cores(args.budget_cores)),
         fault,
     };
     let report = fleet.run(seed).with_context(|| format!("fleet seed {seed} fails"))?;

@@ -7,6 +7,7 @@
 mod access;
 mod backup;
 mod bench;
+mod carriers;
 mod channels;
 #[cfg(target_os = "linux")]
 mod cold_overload;

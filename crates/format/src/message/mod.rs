@@ -4,6 +4,7 @@ mod channels;
 mod evidence;
 mod group;
 mod notice;
+mod parcel;
 mod request;
 mod routing;
 
@@ -20,6 +21,7 @@ pub use self::group::{
     Ack, Append, Custody, Fitness, GroupMessage, Health, PeerState, Promise, Recover, Search, Trust,
 };
 pub use self::notice::{Contention, Notice};
+pub use self::parcel::{Carriers, Parcel, Trip};
 pub use self::request::{Horizon, Request, TurnStep, Wait};
 pub use self::routing::{Complaint, LeaderMap, Routing};
 use crate::{Epochs, Origin, TimeReading, TxnId};
@@ -59,6 +61,10 @@ pub enum Message {
     Detour(Detour),
     /// About how many subscribers there are.
     Counting(Counting),
+    /// Messages that followers carry. Since level 4.
+    Parcel(Parcel),
+    /// Which followers those are. Since level 4.
+    Carriers(Carriers),
 }
 
 // Every message is moved half a dozen times. Up to this size that takes a few instructions, and no call.
@@ -141,6 +147,8 @@ impl Message {
             | Self::Health(Health::Depleted(_))
             | Self::Notice(Notice::ShardFull | Notice::ExceedsMargin(_) | Notice::LargeReply(..)) => "full",
             Self::Ping(_) | Self::Pong { .. } => "ping",
+            Self::Parcel(_) => "parcel",
+            Self::Carriers(_) => "carriers",
         }
     }
 }
@@ -161,4 +169,4 @@ macro_rules! into_message {
     )*};
 }
 
-into_message!(Health, Evidence, Request, Notice, Routing, Detour, Counting);
+into_message!(Health, Evidence, Request, Notice, Routing, Detour, Counting, Parcel, Carriers);

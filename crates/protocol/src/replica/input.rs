@@ -62,6 +62,8 @@ pub enum Command {
     Woken(u64),
     /// An experiment fixes the pace, or frees it again.
     FixPace(FixedPace),
+    /// An experiment sets the [budget](crate::Settings::packet_budget).
+    SetPacketBudget(Option<crate::PacketBudget>),
 }
 
 impl Replica {
@@ -109,6 +111,7 @@ impl Replica {
                 }
             }
             Command::Woken(late_us) => cx.pacing.on_woken(late_us, cx.round_trip_us()),
+            Command::SetPacketBudget(budget) => cx.settings.packet_budget = budget,
             Command::FixPace(fixed) => cx.pacing.fixed = fixed,
         }
     }

@@ -20,6 +20,7 @@ use skein_data::{Due, ShardId, ShardState, View};
 pub use self::input::{Command, Input};
 pub use self::turn::{Readings, TurnEnd, take_turn};
 use crate::active_expiry::ActiveExpiry;
+use crate::carrying::Carrying;
 use crate::channels::{Counter, Listener, Registry, Reporter};
 use crate::context::Context;
 use crate::delegate::Delegate;
@@ -49,6 +50,7 @@ pub struct Replica {
     learner: Learner,
     directory: Directory,
     gossip: Gossip,
+    carrying: Carrying,
     delegate: Delegate,
     active_expiry: ActiveExpiry,
     mover: Mover,
@@ -99,6 +101,7 @@ impl Replica {
             logged: LoggedEntries::default(),
             directory: Directory::default(),
             gossip: Gossip::new(shards),
+            carrying: Carrying::default(),
             delegate: Delegate::default(),
             active_expiry: ActiveExpiry::default(),
             mover: Mover::default(),
@@ -293,6 +296,8 @@ impl Replica {
 
         self.cx.pacing.on_turn(self.delegate.requests());
         let gossip_us = self.gossip.flush(&mut self.cx);
+        let outcomes = self.scheduler.as_mut().map(|scheduler| std::mem::take(&mut scheduler.outcomes));
+        let carrying_us = self.carrying.dispatch(self.group.rounds().zip(outcomes), &mut self.cx);
         let needs_sweeping = self.delegate.needs_sweeping()
             || self.mover.is_busy()
             || self.directory.is_watching()
@@ -303,7 +308,8 @@ impl Replica {
             .scheduler
             .as_ref()
             .map_or(u64::MAX, |leader| leader.throttle.wake_us(&self.cx).min(leader.awaited.wake_us()));
-        let wake_us = self.group.wake_us(&self.cx).min(sweep_us).min(scheduler_us).min(gossip_us);
+        let wake_us =
+            self.group.wake_us(&self.cx).min(sweep_us).min(scheduler_us).min(gossip_us).min(carrying_us);
         self.stopwatch.set_alarm(wake_us.min(self.waiters.wake_us()).min(self.channels_wake_us()))
     }
 

@@ -51,9 +51,15 @@ impl Replica {
                 Message::Routing(Routing::Gossip(_) | Routing::AskHolds(_) | Routing::AskRoster(_))
                 | Message::Detour(_)
                 | Message::Counting(_)
+                | Message::Carriers(_)
                 | Message::Ping(_)
                 | Message::Pong { .. },
             ) => {}
+            Input::Unsent(hop, Message::Parcel(parcel)) if (parcel.from, parcel.to) != (cx.me, hop) => {
+                if parcel.from == cx.me {
+                    self.carrying.on_broken(parcel.to, cx);
+                }
+            }
             // Nor does losing one on which nothing waits.
             Input::Unsent(to, Message::Routing(Routing::WhoLeads | Routing::HandedOver(..)))
                 if !self.directory.is_waiting_for(to.shard) => {}
@@ -91,6 +97,7 @@ impl Replica {
     fn receive(&mut self, from: NodeId, message: Message) {
         let cx = &mut self.cx;
         let is_peer = from.shard == cx.me.shard;
+        self.carrying.on_message(from, &message, cx);
         match message {
             Message::Group(header, message) if from == cx.me => {
                 self.group.receive_from_counterpart(&header, message, cx)
@@ -118,6 +125,14 @@ impl Replica {
             Message::Routing(routing) => self.on_routing(from, routing),
             Message::Detour(detour) => self.on_detour(from, detour),
             Message::Counting(message) => self.on_counting(from, message),
+            Message::Parcel(parcel) if !parcel.may_pass(from, cx.me) => {}
+            Message::Parcel(parcel) if parcel.to == cx.me => {
+                if self.carrying.on_arrival(&parcel, cx) {
+                    parcel.messages().for_each(|message| self.receive(parcel.from, message))
+                }
+            }
+            Message::Parcel(parcel) => self.carrying.on_parcel(parcel, cx),
+            Message::Carriers(carriers) => self.carrying.on_carriers(from, carriers, cx),
             Message::Ping(sent_us) => cx.on_ping(from, sent_us),
             Message::Pong { sent_us, wall_us } => {
                 cx.on_pong(from, sent_us, wall_us);

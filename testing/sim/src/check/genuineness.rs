@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 
 use skein_data::{Control, InSlot, Key, Map, ShardId, SlotMap, Space, Transaction};
 use skein_protocol::{
-    Evidence, Message, MoveOrder, NodeId, Notice, Proposal, Request, Routing, Ticket, TxnId,
+    Evidence, Message, MoveOrder, NodeId, Notice, Parcel, Proposal, Request, Routing, Ticket, TxnId,
 };
 
 use super::{CheckResult, Invariant, ensure};
@@ -168,7 +168,21 @@ impl Genuineness {
         self.attempts.insert(id, self.attempt(participants.delegate, keys));
     }
 
+    /// A parcel stays within its two shards, and its carriers too may only hear of their own shards' transactions.
+    fn on_parcel(&mut self, hop: [NodeId; 2], parcel: &Parcel) -> CheckResult {
+        let ends = [parcel.from.shard, parcel.to.shard];
+        let is_within = hop.iter().all(|node| ends.contains(&node.shard));
+        ensure!(is_within, Invariant::Genuineness, "{parcel:?} strays to {hop:?}");
+        parcel.messages().try_for_each(|message| {
+            let [from, to] = if named_in(&message).is_empty() { [parcel.from, parcel.to] } else { hop };
+            self.on_send(from, to, &message)
+        })
+    }
+
     pub fn on_send(&mut self, from: NodeId, to: NodeId, message: &Message) -> CheckResult {
+        if let Message::Parcel(parcel) = message {
+            return self.on_parcel([from, to], parcel);
+        }
         if let Message::Request(Request::Part { id, destinations, .. })
         | Message::Evidence(Evidence::Proposal(Proposal { id, destinations, .. })) = message
             && let Some(attempt) = self.attempts.get_mut(id).filter(|attempt| !attempt.is_exact)

@@ -8,6 +8,7 @@ use std::fmt;
 use std::ops::Range;
 
 use skein_data::SlotMap;
+pub use skein_protocol::PacketBudget;
 use skein_protocol::{Mark, NodeId, Settings};
 
 use self::riders::{Booking, Riders};
@@ -37,6 +38,8 @@ pub struct Fleet {
     pub hosts: Hosts,
     /// Whether riders confirm their own reads, as Skein's client does.
     pub has_witnesses: bool,
+    /// That of every leader.
+    pub packet_budget: Option<PacketBudget>,
     /// It comes a third into the run.
     pub fault: Option<FleetFault>,
 }
@@ -61,6 +64,11 @@ pub struct FleetReport {
     pub all: Waits,
     /// The cross-shard ones among them.
     pub cross_shard: Waits,
+    /// Those among these whose train is on the busiest shard.
+    pub busiest: Waits,
+    /// The packets a second between nodes at the busiest shard's busiest machine, and the medians of the other shards' busiest and
+    /// second busiest.
+    pub packet_rates: [u64; 3],
     /// The longest that some shard took to commit a booking that came after the fault.
     pub commits_again_us: u64,
     /// How many requests were refused.
@@ -122,7 +130,11 @@ impl Fleet {
         riders.has_witnesses = self.has_witnesses;
         riders.run_until(span_us.start, world)?;
         let earlier_marks = world.coverage.marks;
+        self.take_packets(world);
         self.fault.map_or(Ok(()), |fault| fault.inject(span_us.clone(), riders, world))?;
+        riders.run_until(span_us.end, world)?;
+        let packet_rates =
+            self.take_packets(world).map(|it| it * SECOND / (span_us.end - span_us.start).max(1));
         riders.run_until(span_us.end + SECOND / 2, world)?;
         serializability::check_without_search(&world.checkers.history)?;
 
@@ -136,6 +148,8 @@ impl Fleet {
         Ok(FleetReport {
             all: Waits::of(bookings()),
             cross_shard: Waits::of(bookings().filter(|booking| booking.shards[0] != booking.shards[1])),
+            busiest: Waits::of(bookings().filter(|booking| booking.shards[0] == 0 && booking.shards[1] != 0)),
+            packet_rates,
             commits_again_us: (0..self.shards).map(first_commit_us).max().unwrap_or(0),
             refusals: riders.refusals,
             began_again: bookings().filter(|it| it.began_again).count() as f64
@@ -146,10 +160,31 @@ impl Fleet {
         })
     }
 
+    /// The counts since the last call, for [`FleetReport::packet_rates`].
+    fn take_packets(&self, world: &mut World) -> [u64; 3] {
+        let noise = world.noise.as_mut().expect("a fleet is noisy");
+        let shards = Vec::from_iter((0..self.shards).map(|shard| {
+            let mut counts = [0, 1, 2]
+                .map(|replica| std::mem::take(&mut noise.machine(NodeId { shard, replica }).packets));
+            counts.sort_unstable();
+            counts
+        }));
+        let median = |rank: usize| {
+            let mut counts = Vec::from_iter(shards[1..].iter().map(|counts| counts[rank]));
+            counts.sort_unstable();
+            counts[counts.len() / 2]
+        };
+        [shards[0][2], median(2), median(1)]
+    }
+
     fn cluster(&self, rng: &mut Rng) -> World {
         let usual = Settings::new(SlotMap::even(self.shards), 3);
-        let settings =
-            Settings { timing: usual.timing.avoiding_slow_leaders(), shares_hosts: false, ..usual };
+        let settings = Settings {
+            timing: usual.timing.avoiding_slow_leaders(),
+            shares_hosts: false,
+            packet_budget: self.packet_budget,
+            ..usual
+        };
         // These serve for the store, and for checks of a silent leader.
         let conditions = Conditions::exact(MS).with_disk_latency(MS / 2).with_real_processors();
         let mut world = World::new(settings, conditions, 10_000 * SECOND, rng.any());
@@ -190,6 +225,9 @@ impl fmt::Display for FleetReport {
             }
         }
         write!(f, "restarts={:.2}% packets={:.2} ", 100.0 * self.began_again, self.packets)?;
+        let ([busiest, leader, follower], hot_ms) = (self.packet_rates, self.busiest.us(500) as f64 / 1e3);
+        write!(f, "cross50={:.1} hot50={hot_ms:.1} ", cross_shard.us(500) as f64 / 1e3)?;
+        write!(f, "packets/s={busiest},{leader},{follower} ")?;
         write!(f, "elections={} refusals={}", self.count(Mark::Elected), self.refusals)
     }
 }

@@ -241,5 +241,6 @@ impl Riders {
 }
 
 fn transit_us(node: NodeId, world: &mut World) -> u64 {
-    world.noise.as_mut().map_or(0, |noise| noise.client_transit_us(node))
+    let now_us = world.now_us();
+    world.noise.as_mut().map_or(0, |noise| noise.client_transit_us(node, now_us))
 }

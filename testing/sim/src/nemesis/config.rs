@@ -5,7 +5,7 @@
 
 use skein_data::SlotMap;
 use skein_data::limits::MAX_COST_BYTES;
-use skein_protocol::{Limits, Order, Settings, Timing};
+use skein_protocol::{Limits, Order, PacketBudget, Settings, Timing};
 
 use crate::rng::Rng;
 use crate::world::{Conditions, Cpu};
@@ -33,6 +33,13 @@ pub(super) fn settings(tick_us: u64, rng: &mut Rng) -> Settings {
         run_scripts: rng.percent(90).then_some(skein_commands::script::rerun),
         ..Settings::new(slots, rng.pick(&[1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 5]))
     }
+}
+
+/// In one seed of seven, followers carry for leaders that send any packets to other shards, or more than one in some ticks.
+pub(super) fn packet_budget(seed: u64, tick_us: u64) -> Option<PacketBudget> {
+    let (mut rng, some) = (Rng::new(!seed), (250_000 / tick_us) as u32);
+    let (all, urgent) = (rng.pick(&[0, 0, some]), rng.pick(&[0, 0, some, u32::MAX]));
+    (seed % 7 == 3).then_some(PacketBudget { all, urgent })
 }
 
 /// With real disks, a tick of this length stands for a cluster that has the timers of a real one.

@@ -215,6 +215,7 @@ impl Nemesis {
         let sequence = theme.draw_sequence(&mut rng);
         (sequence.configure)(&mut settings, &mut conditions, tick_us);
         moves::configure(seed, &mut settings);
+        settings.packet_budget = config::packet_budget(seed, tick_us);
         resizing::configure(seed, &mut settings);
         settings.rollback_tolerance = settings.rollback_tolerance.min(settings.replicas / 2);
         let sequence_shard = rng.index(settings.slots.shards().into()) as ShardId;

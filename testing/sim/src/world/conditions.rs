@@ -50,6 +50,11 @@ impl Conditions {
         Self { lost_kind: Some(kind), ..self }
     }
 
+    /// The same, but a sender gets back each message that it cannot deliver.
+    pub fn giving_back(self) -> Self {
+        Self { give_back_percent: 100, ..self }
+    }
+
     /// Every message takes exactly `delay_us`, and nothing else takes any time.
     pub fn exact(delay_us: u64) -> Self {
         Self { delay_us, ..Self::default() }

@@ -22,6 +22,8 @@ const WAKES_PER_TUNNEL: usize = 4;
 const WIRE_US: u64 = 150;
 /// What a packet takes of its sender's tunnel. That includes the price of one received, since there are as many.
 const PACKET_US: u64 = 25;
+/// So many of a client's requests and replies share a packet.
+const REQUESTS_PER_PACKET: u64 = 5;
 /// TCP's handshake, and then the nodes' own.
 const DELAYS_PER_DIAL: u64 = 4;
 
@@ -36,6 +38,10 @@ pub struct Hosts {
     pub steal_percent: u64,
     /// The mean time of a sync.
     pub sync_us: u64,
+    /// What the tunnel takes for each packet that it sends or receives, clients' included. With 0 it only takes a little for those between nodes.
+    pub tunnel_us: u64,
+    /// How many such machines the clients have. With 0, they suffer a typical machine's late wake-ups, but no stalls.
+    pub generators: u16,
 }
 
 pub(crate) struct Noise {
@@ -45,6 +51,8 @@ pub(crate) struct Noise {
     packets: Map<(NodeId, NodeId), (u64, u64)>,
     /// How many have gone between nodes.
     pub packets_sent: u64,
+    /// The machines of the clients, which take the shards in turn.
+    generators: Vec<NoisyMachine>,
 }
 
 pub(crate) struct NoisyMachine {
@@ -61,6 +69,8 @@ pub(crate) struct NoisyMachine {
     /// How long its latest save takes.
     pub write_us: u64,
     tunnel_free_us: u64,
+    /// How many it has sent to other nodes, or received from them.
+    pub packets: u64,
     /// The event loop's batching delay, and the end of the present one.
     nap_us: u64,
     rested_us: u64,
@@ -97,6 +107,15 @@ impl NoisyMachine {
         ((usual_us * self.slowdown) as f64 / (1.0 - self.steal)) as u64
     }
 
+    /// Queues work for its tunnel, and returns how long it is until that is done.
+    fn tunnel_us(&mut self, work_us: u64, now_us: u64) -> u64 {
+        if work_us == 0 {
+            return 0;
+        }
+        self.tunnel_free_us = self.tunnel_free_us.max(now_us) + self.stretched_us(work_us);
+        self.tunnel_free_us - now_us
+    }
+
     /// The event loop has work. Returns how late it is, or else when it will get its core.
     pub fn wake_loop(&mut self, now_us: u64) -> Result<u64, u64> {
         let (at_us, late_us) = self.waking.take().unwrap_or_else(|| {
@@ -130,6 +149,7 @@ impl Noise {
             slowdown: 1,
             write_us: 0,
             tunnel_free_us: 0,
+            packets: 0,
             nap_us: 0,
             rested_us: 0,
             waking: None,
@@ -139,6 +159,7 @@ impl Noise {
             machines: nodes.map(|node| (node, machine())).collect(),
             packets: Map::default(),
             packets_sent: 0,
+            generators: (0..hosts.generators).map(|_| machine()).collect(),
         }
     }
 
@@ -165,9 +186,12 @@ impl Noise {
             return arrives_us - now_us;
         }
         self.packets_sent += 1;
+        [from, to].into_iter().for_each(|node| self.machine(node).packets += 1);
+        let tunnel_us = self.hosts.tunnel_us;
+        let receiving_us = self.machine(to).tunnel_us(tunnel_us, now_us);
         let sender = self.machine(from);
-        sender.tunnel_free_us = sender.tunnel_free_us.max(now_us) + sender.stretched_us(PACKET_US);
-        let (leaves_us, sending_us) = (sender.tunnel_free_us, sender.wakes_us(WAKES_PER_TUNNEL));
+        let leaves_us = now_us + sender.tunnel_us(tunnel_us.max(PACKET_US), now_us) + receiving_us;
+        let sending_us = sender.wakes_us(WAKES_PER_TUNNEL);
         let delay_us = sending_us + WIRE_US + self.machine(to).wakes_us(WAKES_PER_TUNNEL);
         let is_open = last.is_some() || self.packets.contains_key(&(to, from));
         let arrives_us = leaves_us + delay_us * if is_open { 1 } else { 1 + DELAYS_PER_DIAL };
@@ -176,12 +200,18 @@ impl Noise {
         arrives_us - now_us
     }
 
-    /// How long a request or a reply takes between a client and the node's event loop. The client's machine is a typical one.
-    pub fn client_transit_us(&mut self, node: NodeId) -> u64 {
+    /// How long a request or a reply takes between a client and the node's event loop.
+    pub fn client_transit_us(&mut self, node: NodeId, now_us: u64) -> u64 {
         let clients_us =
             2 * WAKES_PER_TUNNEL as u64 * (WAKE_US + CORE_TAKEN_US * self.hosts.steal_percent / 100);
-        let machine = self.machine(node);
+        let generator = usize::from(node.shard).checked_rem(self.generators.len()).map(|at| {
+            let generator = &mut self.generators[at];
+            generator.runs_at_us(now_us) - now_us + generator.wakes_us(2 * WAKES_PER_TUNNEL)
+        });
+        let (share_us, machine) = (self.hosts.tunnel_us / REQUESTS_PER_PACKET, self.machine(node));
         let frontend_us = machine.rng.up_to(machine.nap_us) + machine.wakes_us(1);
-        machine.rng.exponential(clients_us) + WIRE_US + machine.wakes_us(WAKES_PER_TUNNEL) + frontend_us
+        let clients_us = generator.unwrap_or_else(|| machine.rng.exponential(clients_us));
+        let tunnel_us = machine.tunnel_us(share_us, now_us) + machine.wakes_us(WAKES_PER_TUNNEL);
+        clients_us + WIRE_US + tunnel_us + frontend_us
     }
 }

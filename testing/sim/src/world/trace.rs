@@ -322,6 +322,10 @@ pub(super) fn message(message: &Message) -> String {
         Message::Request(Request::Part { id, .. }) => format!("part of {id:?}"),
         Message::Request(Request::Read(id, _)) => format!("read {id:?}"),
         Message::Request(other) => format!("{other:?}"),
+        Message::Parcel(parcel) => {
+            let contents = Vec::from_iter(parcel.messages().map(|it| self::message(&it)));
+            format!("parcel of {:?} for {:?} [{}]", parcel.from, parcel.to, contents.join("; "))
+        }
         Message::Health(other) => format!("{other:?}"),
         Message::Notice(other) => format!("{other:?}"),
         Message::Routing(other) => format!("{other:?}"),

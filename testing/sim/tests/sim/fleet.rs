@@ -4,14 +4,22 @@ use skein_sim::fleet::{Fleet, FleetFault, Hosts};
 
 use crate::cluster::{TestResult, ensure};
 
-const HOSTS: Hosts = Hosts { steal_percent: 7, sync_us: 200 };
-const FLEET: Fleet =
-    Fleet { shards: 6, rate: 1_500, duration_us: 3_000_000, hosts: HOSTS, has_witnesses: false, fault: None };
+const HOSTS: Hosts = Hosts { steal_percent: 7, sync_us: 200, tunnel_us: 0, generators: 0 };
+const FLEET: Fleet = Fleet {
+    shards: 6,
+    rate: 1_500,
+    duration_us: 3_000_000,
+    hosts: HOSTS,
+    has_witnesses: false,
+    packet_budget: None,
+    fault: None,
+};
 
 #[test]
 fn steal_and_slow_syncs_each_lengthen_the_tail() -> TestResult {
     let p99_us = |steal_percent, sync_us| {
-        let fleet = Fleet { hosts: Hosts { steal_percent, sync_us }, duration_us: 1_000_000, ..FLEET };
+        let fleet =
+            Fleet { hosts: Hosts { steal_percent, sync_us, ..HOSTS }, duration_us: 1_000_000, ..FLEET };
         fleet.run(0).map(|report| report.all.us(990))
     };
     let [quiet_us, stolen_us, slow_us] = [p99_us(0, 200)?, p99_us(15, 200)?, p99_us(0, 4_000)?];

@@ -7,6 +7,7 @@ mod batches;
 mod blocking;
 mod borrowing;
 mod cached_rows;
+mod carriers;
 mod changes;
 mod channels;
 mod claims;

@@ -3,6 +3,7 @@
 //! Nobody can conclude a transaction without it, so the rest of what they need can travel in the same packet.
 
 use super::{Leader, add_listeners};
+use crate::carrying::Rounds;
 use crate::context::Context;
 use crate::group::{Group, Phase};
 use crate::{Evidence, Index, NodeId, QuorumAck};
@@ -32,6 +33,12 @@ impl Group {
     /// Whether its last round was busy, and so the next is likely to be.
     pub fn is_busy(&self) -> bool {
         matches!(&self.phase, Phase::Leader(leader) if leader.busy)
+    }
+
+    /// How far its rounds have come, if it leads.
+    pub fn rounds(&self) -> Option<Rounds> {
+        let Phase::Leader(leader) = &self.phase else { return None };
+        Some(Rounds { sent: leader.round, acked: leader.replicas.map(|replica| replica.round) })
     }
 
     /// Whether `listener` is yet to hear from this leader that the block at `index` is saved.

@@ -1,0 +1,103 @@
+//! How many packets a leader would send to other shards without carriers, and what it should give up of them.
+//!
+//! It receives about as many. Carriers do not change this count, so relief does not switch itself off.
+
+use serde::Deserialize;
+use skein_data::ShardId;
+
+use crate::context::Context;
+
+/// The rates are renewed this many times in a `quorum_us`.
+const SPANS_PER_QUORUM: u64 = 8;
+
+/// A leader is impatient if something has waited for more than one in this many of the outcomes that others' clients have asked for.
+const OUTCOMES_PER_AWAITED: u32 = 32;
+
+/// How many packets a second a leader may send to other shards before its followers carry some.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
+#[serde(deny_unknown_fields)]
+pub struct PacketBudget {
+    /// Beyond this they carry those that no client waits for.
+    pub all: u32,
+    /// If those that clients wait for exceed this, they carry twice the excess.
+    pub urgent: u32,
+}
+
+impl PacketBudget {
+    /// That of a node which has a machine with so many cores to itself. On two cores, the main job's ordinary leaders exceed only the
+    /// first limit, and its busiest both.
+    pub fn of_cores(cores: u32) -> Self {
+        Self { all: cores.saturating_mul(1_000), urgent: cores.saturating_mul(1_600) }
+    }
+}
+
+/// Of the transactions of other delegates that have become final at this leader, how many there were, and how many mattered at once.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Outcomes {
+    pub all: u32,
+    pub awaited: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Demand {
+    began_us: u64,
+    all: Rate,
+    urgent: Rate,
+    outcomes: Outcomes,
+    impatient_until_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Rate {
+    /// In this span.
+    count: u64,
+    /// A moving average over some spans.
+    per_s: u64,
+}
+
+impl Rate {
+    fn end_span(&mut self, took_us: u64, span_us: u64) {
+        let latest = std::mem::take(&mut self.count) * 1_000_000 / took_us;
+        let weight = (took_us / span_us).min(2);
+        self.per_s = ((2 - weight) * self.per_s + weight * latest) / 2;
+    }
+}
+
+impl Demand {
+    pub fn count(&mut self, is_urgent: bool) {
+        self.all.count += 1;
+        self.urgent.count += u64::from(is_urgent);
+    }
+
+    pub fn advance(&mut self, more: Outcomes, cx: &Context) {
+        self.outcomes.all += more.all;
+        self.outcomes.awaited += more.awaited;
+        let (took_us, span_us) = (cx.now_us - self.began_us, cx.timing.quorum_us.div_ceil(SPANS_PER_QUORUM));
+        if took_us >= span_us {
+            self.began_us = cx.now_us;
+            self.all.end_span(took_us, span_us);
+            self.urgent.end_span(took_us, span_us);
+            let Outcomes { all, awaited } = std::mem::take(&mut self.outcomes);
+            if awaited > all / OUTCOMES_PER_AWAITED {
+                self.impatient_until_us = cx.now_us + cx.timing.quorum_us;
+            }
+        }
+    }
+
+    pub fn is_over(&self, budget: PacketBudget) -> bool {
+        self.all.per_s > budget.all.into()
+    }
+
+    /// Whether it can wait a few milliseconds more for the votes that free its keys.
+    pub fn is_patient(&self, cx: &Context) -> bool {
+        cx.now_us >= self.impatient_until_us
+    }
+
+    /// Whether the urgent packets of this shard are among those that it gives up. The prompt packets to and from its carriers take the
+    /// place of some, so it gives up twice its excess.
+    pub fn sheds(&self, shard: ShardId, budget: PacketBudget) -> bool {
+        // Golden-ratio steps spread any range of shards evenly.
+        let rank = u64::from(shard.wrapping_mul(40_503));
+        rank * self.urgent.per_s < (2 * self.urgent.per_s.saturating_sub(budget.urgent.into())) << 16
+    }
+}
