@@ -164,6 +164,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [A noisy fleet on one machine](noisy-fleet.md)
 - [Hops, batches and leaders on 180 servers](hops-on-180-servers.md)
 - [The target's size: 180 servers, and 2 TB](full-scale.md)
+- [Where does a booking's time go on 180 servers?](where-the-time-goes.md)
 - [More data than memory](more-data-than-memory.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [Two hours with restarts](soak.md)

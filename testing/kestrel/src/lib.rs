@@ -37,7 +37,7 @@ pub use peer::{Buyer, Key, Order, Peer, PeerError, Table, Verdict};
 pub use progress::{Progress, ProgressSink};
 pub use record::{Cases, Findings, Violation};
 pub use results::{Bucket, EventReport, Report, Setup, StoreReport, Waits, wait};
-pub use run::{Team, bench, bench_peer};
+pub use run::{Conduct, Team, bench, bench_peer};
 pub use worker::Worker;
 pub use workload::{Fault, History, HistoryShards, Plan, Style, Traffic};
 
@@ -62,6 +62,9 @@ pub enum Error {
     /// The workers lost each other.
     #[error("the workers are not in touch; start each with the same options and --gather address: {0}")]
     Workers(std::io::Error),
+    /// The table of the bookings' waits could not be written.
+    #[error("cannot write the file of --waits: {0}")]
+    Table(std::io::Error),
     /// The system would not provide a runtime.
     #[error("cannot start a runtime; raise the limit on open files: {0}")]
     Runtime(std::io::Error),

@@ -158,7 +158,8 @@ impl Comparison {
             cluster.start_unless(|| self.interrupted.load(Relaxed))?;
             let plan = Plan { style, ..Plan::new(rate, duration) };
             self.unless_interrupted(move || {
-                bench(&Target::Local(cluster), &plan, None, &|_| ())?.context("the run left no report")
+                bench(&Target::Local(cluster), &plan, &Default::default(), &|_| ())?
+                    .context("the run left no report")
             })
         })
     }

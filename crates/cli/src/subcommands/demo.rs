@@ -57,7 +57,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// The sale has a thread of its own, so that Ctrl-C need not wait for it.
 fn sell_tickets(cluster: LocalCluster, plan: Plan, interrupt: &Interrupt) -> anyhow::Result<Report> {
-    let sale = thread::spawn(move || skein_kestrel::bench(&Target::Local(cluster), &plan, None, &show));
+    let sale = thread::spawn(move || {
+        skein_kestrel::bench(&Target::Local(cluster), &plan, &Default::default(), &show)
+    });
     while !sale.is_finished() {
         if interrupt.happened() {
             bail!("interrupted; the cluster has been stopped and its folder removed");

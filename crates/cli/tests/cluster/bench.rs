@@ -39,6 +39,22 @@ fn runs_on_one_cluster_each_have_fresh_data() {
 }
 
 #[test]
+fn the_table_of_waits_has_every_booking_and_agrees_with_the_report() {
+    let cluster = Cluster::start(2);
+    let path = cluster.local.dir().join("waits.csv");
+    let report = bench(&cluster, &format!("--duration 1s --rest 10ms --waits {}", path.display()));
+    let table = fs::read_to_string(path).unwrap();
+    let rows = Vec::from_iter(table.lines().skip(1).map(|line| Vec::from_iter(line.split(','))));
+    assert_eq!(report["offered"], rows.len());
+    let crossing = Vec::from_iter(rows.iter().filter(|row| row[1] != row[2] || row[1] != row[3]));
+    assert_eq!(report["cross_shard_waits"]["count"], crossing.len());
+    let wait_us = |row: &&Vec<&str>| row[5..].iter().map(|us| us.parse::<u32>()).sum::<Result<u32, _>>();
+    let longest_us = crossing.iter().map(|row| wait_us(row).unwrap_or(u32::MAX)).max().unwrap();
+    let reported_ms = report["cross_shard_waits"]["max_ms"].as_f64().unwrap();
+    assert_eq!((reported_ms * 1e3).round(), f64::from(longest_us));
+}
+
+#[test]
 fn a_history_that_outgrows_memory_shows_in_the_report() {
     let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 2);
     let run =

@@ -4,6 +4,7 @@
 //! train's record come from one clock, and the audit never compares the clocks of two machines.
 
 mod findings;
+mod table;
 
 use serde::{Deserialize, Serialize};
 

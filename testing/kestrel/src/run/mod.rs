@@ -11,9 +11,11 @@ mod monitor;
 mod peer;
 mod workers;
 
+use std::fs::File;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use skein_cluster::Target;
 
@@ -33,14 +35,26 @@ use crate::threads::{block_on, join};
 use crate::workload::{Layout, Railway};
 use crate::{Error, Fault, Plan, Report};
 
-/// Loads fresh data, offers the traffic, and audits. In a `team`, only worker 0 gets a report.
+/// How a run is conducted. None of this changes its traffic.
+#[derive(Clone, Debug, Default)]
+pub struct Conduct {
+    /// The workers that share it.
+    pub team: Option<Team>,
+    /// Where this worker writes the waits of its own bookings.
+    pub waits: Option<PathBuf>,
+    /// How long the stores get to work off the loading.
+    pub rest: Duration,
+}
+
+/// Loads fresh data, offers the traffic, and audits. In a team, only worker 0 gets a report.
 pub fn bench(
     target: &Target,
     plan: &Plan,
-    team: Option<&Team>,
+    conduct: &Conduct,
     tell: ProgressSink,
 ) -> Result<Option<Report>, Error> {
     plan.validate()?;
+    let table = conduct.waits.as_ref().map(File::create).transpose().map_err(Error::Table)?;
     let (cluster, injector) = (target.remote(), injector(target, plan.fault)?);
     if plan.tokens > cluster.config.keep_tokens {
         let kept_s = cluster.config.keep_tokens.as_secs_f64();
@@ -49,7 +63,7 @@ pub fn bench(
         )));
     }
     let map = block_on(async { Ok(cluster.fetch_map().await?) })?;
-    let workers = Workers::meet(team, plan, Layout::of(&map))?;
+    let workers = Workers::meet(conduct.team.as_ref(), plan, Layout::of(&map))?;
     let (worker, leads) = (workers.worker, workers.leads());
     let mut railway = Railway::lay_out(plan.clone(), workers.layout.clone(), workers.run)?;
 
@@ -67,6 +81,9 @@ pub fn bench(
     let archive_bytes = if leads { mark_archive(&railway, &map)? } else { 0 };
     let (riders, took_s) = (count(railway.rider_count().into()), began.elapsed().as_secs_f64());
     let history = if plan.history.is_some() { " and the history" } else { "" };
+    if leads {
+        thread::sleep(conduct.rest);
+    }
     tell(Progress::Note(format!("Loaded {riders} riders{history} in {took_s:.1} s. The sale opens.")));
     workers.start_together()?;
 
@@ -77,7 +94,9 @@ pub fn bench(
         let events = injector.map(|injector| scope.spawn(|| injector.inject_planned(&railway, clock, tell)));
         (drive(&railway, &map, worker, clock, tell), observed.map(join), events.map(join))
     });
-    let (Some(record), Some(mut observed)) = (workers.pool(record?)?, observed.transpose()?) else {
+    let record = record?;
+    table.into_iter().try_for_each(|file| record.write_table(&railway, clock, file)).map_err(Error::Table)?;
+    let (Some(record), Some(mut observed)) = (workers.pool(record)?, observed.transpose()?) else {
         return Ok(None);
     };
     observed.events.extend(events.transpose()?.into_iter().flatten());

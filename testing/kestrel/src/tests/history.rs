@@ -37,7 +37,7 @@ fn recording(mut limit: Option<usize>) -> (FakeCluster, Loaded) {
 
 /// The size of the history that a clean run found, and what it loaded.
 fn run_on((cluster, loaded): &(FakeCluster, Loaded), plan: &Plan) -> (u64, Vec<String>) {
-    let report = bench(&target(cluster, SHARDS), plan, None, &|_| ()).unwrap().unwrap();
+    let report = bench(&target(cluster, SHARDS), plan, &Default::default(), &|_| ()).unwrap().unwrap();
     assert!(report.audit == "clean" && report.booked > 0, "{report}");
     (report.setup.history_bytes.unwrap(), std::mem::take(&mut loaded.lock().unwrap()))
 }
@@ -76,7 +76,7 @@ fn later_runs_load_only_what_is_missing_and_never_their_own_riders() {
 #[test]
 fn a_run_goes_on_where_an_interrupted_one_was() {
     let (cluster, plan) = (recording(Some(90_000)), with_history(12_000_000, HistoryShards::Busiest));
-    assert!(bench(&target(&cluster.0, SHARDS), &plan, None, &|_| ()).is_err());
+    assert!(bench(&target(&cluster.0, SHARDS), &plan, &Default::default(), &|_| ()).is_err());
     cluster.1.lock().unwrap().clear();
     let (bytes, loaded) = run_on(&cluster, &plan);
     assert!(bytes >= 12_000_000 && (1..bytes / 2).contains(&(past_bookings(&loaded) * 256)));
@@ -90,7 +90,13 @@ fn workers_share_the_loading() {
     // One of the three has no shard to load.
     each(0..3, |index| {
         let team = Team { worker: Worker { index, count: 3 }, gather: gather.clone() };
-        let report = bench(&target(&cluster, SHARDS), &plan, Some(&team), &|_| ()).unwrap();
+        let report = bench(
+            &target(&cluster, SHARDS),
+            &plan,
+            &crate::Conduct { team: Some(team), ..Default::default() },
+            &|_| (),
+        )
+        .unwrap();
         assert_eq!(report.is_some(), index == 0);
         if let Some(report) = report {
             assert_eq!(report.audit, "clean");
@@ -123,6 +129,9 @@ fn a_history_that_lacks_rows_is_found() {
 fn too_much_history_is_refused_before_anything_is_written() {
     let (cluster, loaded) = recording(None);
     let plan = with_history(u64::MAX, HistoryShards::All);
-    assert!(matches!(bench(&target(&cluster, SHARDS), &plan, None, &|_| ()), Err(Error::Plan(_))));
+    assert!(matches!(
+        bench(&target(&cluster, SHARDS), &plan, &Default::default(), &|_| ()),
+        Err(Error::Plan(_))
+    ));
     assert!(loaded.lock().unwrap().is_empty());
 }

@@ -44,7 +44,7 @@ fn run(
     mut hook: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static,
 ) -> Report {
     let cluster = FakeCluster::start(shards, move |_, store, transaction| hook(store, transaction)).unwrap();
-    bench(&target(&cluster, shards), &plan, None, &|_| ()).unwrap().unwrap()
+    bench(&target(&cluster, shards), &plan, &Default::default(), &|_| ()).unwrap().unwrap()
 }
 
 pub(crate) fn correct(store: &mut Store, transaction: Transaction) -> Response {
@@ -173,11 +173,13 @@ fn refused_bookings_count_against_the_bound() {
 fn workers_share_the_traffic_of_one_run_and_one_audits_it_all() {
     let cluster = FakeCluster::start(4, |_, store, transaction| correct(store, transaction)).unwrap();
     let target = target(&cluster, 4);
-    let alone = bench(&target, &plan(), None, &|_| ()).unwrap().unwrap();
+    let alone = bench(&target, &plan(), &Default::default(), &|_| ()).unwrap().unwrap();
     let gather = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
     each(0..3, |index| {
         let team = Team { worker: format!("{index}/3").parse().unwrap(), gather: gather.clone() };
-        let report = bench(&target, &plan(), Some(&team), &|_| ()).unwrap();
+        let report =
+            bench(&target, &plan(), &crate::Conduct { team: Some(team), ..Default::default() }, &|_| ())
+                .unwrap();
         let expected = (index == 0).then(|| ("clean".to_owned(), alone.offered));
         assert_eq!(report.map(|report| (report.audit, report.offered)), expected);
     });

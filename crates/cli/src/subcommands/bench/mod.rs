@@ -15,7 +15,7 @@ use clap::builder::{PossibleValue, PossibleValuesParser};
 use humantime::parse_duration;
 use skein_kestrel::transfers::FaultKind;
 use skein_kestrel::{
-    Fault, Findings, History, HistoryShards, Plan, Progress, Report, Style, Team, Traffic, Worker,
+    Conduct, Fault, Findings, History, HistoryShards, Plan, Progress, Report, Style, Team, Traffic, Worker,
 };
 
 use crate::options::TargetArgs;
@@ -61,6 +61,9 @@ pub struct Args {
     /// Also load the tokens that the rate would have left in this time, such as 1h. Later runs reuse them while they are kept
     #[arg(long, value_name = "TIME", value_parser = parse_duration, requires = "history")]
     tokens: Option<Duration>,
+    /// A pause between the loading and the sale, in which the stores finish writing what was loaded
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, conflicts_with_all = ["workload", "event"])]
+    rest: Option<Duration>,
     /// Be worker I (from 0) of N that share the run. Give them all the same options; worker 0 reports
     #[arg(long, value_name = "I/N", requires = "gather")]
     worker: Option<Worker>,
@@ -70,6 +73,9 @@ pub struct Args {
     /// Write the results, with their time series, as JSON
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
+    /// Write a line for each of this worker's bookings: its shards, and how long each of its phases took
+    #[arg(long, value_name = "FILE.csv", conflicts_with_all = ["workload", "event"])]
+    waits: Option<PathBuf>,
     /// Write the results as a web page with charts
     #[arg(long, value_name = "FILE.html")]
     report: Option<PathBuf>,
@@ -118,8 +124,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         fault,
     };
     let team = args.worker.zip(args.gather).map(|(worker, gather)| Team { worker, gather });
+    let conduct = Conduct { team, waits: args.waits, rest: args.rest.unwrap_or_default() };
     let target = args.target.find()?;
-    match skein_kestrel::bench(&target, &plan, team.as_ref(), &show)? {
+    match skein_kestrel::bench(&target, &plan, &conduct, &show)? {
         Some(report) => publish(&report, args.json.as_deref(), args.report.as_deref()),
         None => {
             show(Progress::Note("Worker 0 has this worker's record, and will report.".into()));

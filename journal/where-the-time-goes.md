@@ -1,0 +1,117 @@
+# Where does a booking's time go on 180 servers?
+
+Status: measured. The leaders' machines run into a quota of CPU that no counter of theirs names, and the generators' hosts set most of the remaining tail.
+
+The main job had missed its bound on 180 two-core servers for three rounds, with twice the [null relay's](null-relay.md) waits. Nobody knew where the other half went.
+
+## The questions for many machines
+
+1. Two machines: what do their kernels let us measure?
+2. At 157,000 bookings a second, in which phases do the typical cross-shard booking and the slowest 1% wait, for which machines, and what are those doing meanwhile?
+   One machine cannot say, since it has no tunnels and no neighbours. A smaller cluster has either denser links or idler leaders than the target.
+3. Which changes shorten those waits, in shuffled slices of one run?
+4. If a quota is the cause, do servers of three cores hold the job?
+5. Does the result hold on two cores, also through faults, and up to what rate?
+
+## How it is measured
+
+[`scripts/fleet`](../scripts/fleet) runs each step on a machine, and [`scripts/fleet-report`](../scripts/fleet-report) joins three records by the time:
+
+- Each booking's phases, from `skein bench --waits`. The reports use one cross-shard booking in four to eight.
+- The delegates' sampled traces, which existed already.
+- Each machine's counters and threads for every second, and a **sentinel** on each core. That goes before all other threads and wakes every 5 ms, so when it is late, the core itself was gone.
+  The clocks were up to 23 ms apart, so each is set against one machine's. All this costs a machine 0.04 of a core, and ran in every run here.
+
+The servers were virtual machines on shared hosts, with CUBIC, no TLS and no archive data. No delay was added: a link's quickest round trip was 1.1 ms, and a leader's usual one to its followers 1.7. A sync took 0.7.
+Waits are of cross-shard bookings, in ms. [The reports](data/where-the-time-goes.txt) have every row of every run.
+
+## The table
+
+This is c0b65362 at 157,000 a second for 60 s, with 40 million riders and 48 generators. The audit was clean. Of 244 machines, the 16 that stalled most in a probe of 8 s were left out beforehand, and the generators came from the better half.
+
+| | Median | p99 | How it was counted |
+| --- | --- | --- | --- |
+| The limit | 4.7 | | Seven message delays of 0.57, which is half the quickest round trip, and one sync. With the job's 1 ms it is 7.7 |
+| The relay with work, before and after | 12.9, 11.8 | 42, 59 | The same messages on the same machines |
+| **Skein** | **19.6** | **93** | |
+
+| Phase | Half are done | 90% | 99% | The last | In a typical booking | In the slowest 1% |
+| --- | --- | --- | --- | --- | --- | --- |
+| The generator is late | 0.6 | 1.3 | 3.1 | 191 | 0.7 | 2.4 |
+| Earlier attempts, after a new fare | | | | | 0.0 | 7.7 |
+| The read | 3.4 | 9.7 | 30 | 418 | 3.9 | 41 |
+| The commit | 14.9 | 29 | 65 | 565 | 15.1 | 100 |
+| **In all** | 19.6 | 39 | 93 | 607 | 19.7 | 151 |
+
+Of a read, 0.3 is the wait for a witness after the leader's answer. Of a commit, 3.9 are the client's two hops, and the rest is at the delegate. There each milestone is charged with what it added to the one before:
+
+| The delegate waits | Typical | Its slowest 1% |
+| --- | --- | --- |
+| To send it: for a turn, a leader, or in an earlier try | 0.2 | 25.8 |
+| For its own round | 1.5 | 7.0 |
+| For its own majority: two hops and a save | 3.2 | 10.1 |
+| For the other shards' proposals, which leave with their summaries | 5.0 | 24.6 |
+| For their majorities | 0.7 | 12.7 |
+| For locks and votes | 0.6 | 9.5 |
+
+| Of its two cores, a machine uses | The busiest leader | Another leader | A follower | A generator |
+| --- | --- | --- | --- | --- |
+| Computing: Skein's threads, with their system calls | 0.49 | 0.40 | 0.23 | 0.16 |
+| Sending: the tunnel's threads | 0.82 | 0.80 | 0.30 | 0.48 |
+| Stolen by the host | 0.20 | 0.11 | 0.24 | 0.16 |
+| Idle, waiting for messages | 0.45 | 0.64 | 1.20 | 1.21 |
+| The disk is busy for this share of the time | 7% | 8% | 10% | 0% |
+| Packets a second | 17,500 | 15,000 | 2,100 | 7,100 |
+
+| How the machines differ | Half | 90% | The last |
+| --- | --- | --- | --- |
+| The p99 of a shard's bookings | 75 | 111 | 208 |
+| Cores stolen from a leader; from a follower | 0.10; 0.18 | 0.24; 0.48 | 1.04; 1.10 |
+
+| Why the slowest 1% were slow | Share |
+| --- | --- |
+| A leader stalled, or lost over 0.35 of a core that second | 35% |
+| One of 205 changes of leader was within 50 ms. Most follow a stall, so this is partly the row above | 24% |
+| Their generator stalled or was starved | 17% |
+| A new fare | 3% |
+| Both followers of a shard stalled | 0.1% |
+| None of those. This includes the run's first half second, and queues at the busiest leader | 22% |
+
+## What it says
+
+- **A leader's machine is full, although a third of it seems idle.** Both its cores stop together for 4 to 18 ms, and each such stop ends on a grid of exactly 100 ms. The stops grow from 11 ms a second at 1.25 busy cores to 49 at 1.45.
+  So the host gives the machine a quota for each tenth of a second, and presumably counts its own work for the packets against it. An ordinary leader is just under that quota, and the busiest is at it.
+  Priorities inside the machine cannot help. Fewer packets and less CPU at the leader do.
+- **The tunnels ping all their peers at the same moment,** for 0.3 s of every 2. That costs each machine 0.1 s of CPU, even with no load, and takes every leader over its quota. Then 11% of bookings are over 50 ms, and otherwise 3 to 4%.
+  It grows with the number of machines, so half-size runs flatter.
+- **A bad host is bad for 10 to 20 s,** as its neighbours come and go. So a probe beforehand predicts little: its rank correlation with the steal in the run was 0.15.
+  Steal in the last 20 s does better. The worst sixth by that went on to stall for 35 ms a second, and the others for 2 to 14.
+- **A leader can leave a bad host, and a generator cannot.** One or two starved generators had over half of the slowest 1% in two later runs. Generators of four and eight cores were no better than those of two.
+- **A run's start is slow.** The first 0.2 s had a median of 84, and a later run on the same cluster had 21. I suppose that is the leaders dialling each other. The stores also flush the loaded riders for 6 s, which `--rest` now waits out.
+
+## What was tried
+
+Each column is one run, in which the variants took turns in shuffled slices. A cell has the median, and the p99 of a typical second. Every audit was clean.
+The client's switches are in [a patch](patches/client-knobs.patch).
+
+| Variant | 60 shards | 30 shards | 30 shards again | 60 shards again | A leader's packets |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 18.0, 61 | 14.3, 38 | | 17.3, 63 | 15,300 |
+| No naps, and rounds of 2 ms | 17.3, 61 | | | | 16,200 |
+| Turns of 0.25 ms, and rounds of 1 | 19.0, 63 | | | | 16,700 |
+| Turns of 1 ms, and rounds of 3 | 17.7, 68 | | | | 14,800 |
+| Appliers and flushes at a low priority | 17.6, 65 | | | | 15,800 |
+| More patience with witnesses, and no rest after it | 18.0, 59 | | | | 15,600 |
+| That, with a question every 1.5 ms at most | 18.5, 67 | | | | 15,400 |
+| No witnesses | 22.7, 72 | | | | 15,700 |
+| **Followers carry the votes that no client waits for** | | 13.7, 33 | | **14.5,** 63 | 13,400 |
+| That, and the busiest leader's other packets | | 13.7, 40 | 14.0, 43 | 14.8, 55, with turns of 0.5 ms | 12,900 |
+| Carrying, with turns of 1 ms and rounds of 3 | | | 16.0, 43 | 16.1, 56 | 11,800 |
+| Carrying, and clients that gather for 1 ms | | | 14.8, 52 | 15.6, 64 | 12,200 |
+| Carrying, and clients that gather for 2 ms | | | 16.4, 59 | | 11,400 |
+
+Only carrying paid. At full size the busiest shard's median was 31 as it was, 25 with its unawaited votes carried, and 19 with its other packets too.
+The p99 of a slice follows the generators' hosts, and cannot tell these variants apart.
+
+**My wrong guesses.** I suspected the hand-overs between a node's threads, its background threads, its naps, and the witnesses' patience. A thread waits about 0.1 ms for a core, and the log writer uses 0.06 of one.
+Seconds with a flush had a p99 of 45 to 50, and others 41 to 43. Second reads were 0.08% of all. None of them is worth a change, so the node and the client stay as they were.
