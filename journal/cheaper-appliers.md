@@ -64,4 +64,4 @@ that a prefetched line costs at best, those would take 0.5 µs. One index for th
 ## Checks
 
 In every seed the simulator compares each run with a replay one by one. It also delivers each part a second time, where a run must stop wherever a replay does. Seeds with `--storage` run the real applier.
-No test has a leader whose data contradicts a vote that it delivers.
+A directed test takes a key from a follower, and from a new leader, which must then stop at the vote.

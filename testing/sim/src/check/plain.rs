@@ -37,6 +37,13 @@ impl PlainRuns {
     }
 }
 
+/// A store does not check a part that is marked as certified, so its data must bear the vote out.
+pub(crate) fn check_certified(delivery: &Delivery, store: &impl View) -> CheckResult {
+    let holds = !delivery.is_certified || delivery.apply(store).is_ok();
+    ensure!(holds, Invariant::StableVerdicts, "{:?} would be applied unchecked, on other data", delivery.id);
+    Ok(())
+}
+
 /// No replica's data contradicts a vote here. So this delivers a part again, now and at the end of time, on a `store` that has its writes.
 pub(crate) fn check_contradiction(delivery: &Delivery, store: &impl View) -> CheckResult {
     let mut again = [Delivery { is_certified: false, ..delivery.clone() }];

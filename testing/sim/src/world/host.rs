@@ -240,6 +240,7 @@ impl World {
         for (at, delivery) in deliveries.iter().enumerate() {
             let is_first =
                 self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
+            crate::check::plain::check_certified(delivery, &process.store.data)?;
             let writes = self.checkers.verdicts.apply(node, delivery, &mut process.store)?;
             runs.check(&deliveries[at..], &writes, &process.store.data)?;
             self.checkers.lifetimes.on_stored(node.shard, &writes);

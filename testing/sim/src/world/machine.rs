@@ -481,6 +481,11 @@ impl World {
         self.machine(node).process.as_ref().map_or(0, |process| process.store.data.due(u64::MAX).len())
     }
 
+    /// Takes a key out of the node's modelled store, as a fault that no checksum shows would.
+    pub fn lose_key(&mut self, node: NodeId, key: &skein_data::Key) {
+        self.process(node).store.data.remove(key);
+    }
+
     /// Has the node's store save a checkpoint now.
     pub fn request_checkpoint(&mut self, node: NodeId) {
         self.input(0, node, Input::RequestCheckpoint);

@@ -161,3 +161,26 @@ fn a_successor_that_has_only_the_new_steps_of_a_script_votes_on_them() -> TestRe
     }
     ensure(halves > 0, halves)
 }
+
+/// A replica that has lost a key meets a committed sale that requires it: as a follower, or as a new leader that delivers it.
+#[test]
+fn a_replica_with_other_data_stops_at_a_vote_also_if_it_leads() -> TestResult {
+    for takes_over in [false, true] {
+        let mut cluster = TestCluster::new(settings(2))?;
+        let [leader, damaged, other] = [node("s0a")?, node("s0b")?, node("s0c")?];
+        cluster.call("s0a", "set x0 free")?;
+        cluster.run(200 * DELAY_US)?;
+        cluster.world.lose_key(damaged, &cluster.key("x0")?);
+        // So only the damaged replica's log can win an election.
+        cluster.world.cut(leader, other, 50 * DELAY_US);
+        cluster.ask("s1a", "require x0 = free, set x0 sold, set x1 paid")?;
+        cluster.run(DELAY_US * 7 / 2)?;
+        if takes_over {
+            cluster.world.crash(leader, 10_000 * DELAY_US);
+        }
+        let stop = cluster.run(1_000 * DELAY_US).err().ok_or("no replica has stopped")?.to_string();
+        ensure(stop.contains("but s0b finds No"), stop)?;
+        ensure((cluster.world.leader(0) == Some(damaged)) == takes_over, cluster.world.leader(0))?;
+    }
+    Ok(())
+}
