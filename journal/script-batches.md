@@ -49,4 +49,5 @@ Two patterns had become 30 to 90 times slower when [the code that raced the 2 s]
 
 - **A batch whose last member raised an error started however late.** The frontend spares a write that is bound to fail the check of its age, and looked only at the last step. Four of the first 60 seeds with sales found it.
 - **A certain miss made a batch pass for a fetch,** which is not checked for its age either. The members before it do take effect. That was found by reading.
+- **A `RESTORE` shared a round with the `XADD` whose entry it replaced,** so a blocked reader missed that. The rule that keeps such units apart saw only plain steps, and now sees those of runs too. An old test caught it.
 - **One recorder for all members does not work.** It would tell a member of a lifetime that "its own transaction" has given, and the shard, which runs each member apart, would always find that stale.

@@ -14,6 +14,7 @@
 //! A new data command is one row in `table` and one function in `family`. Everything else (transactions,
 //! tokens, pipelining, limits, `COMMAND`) follows from those two.
 
+mod added_entries;
 mod block;
 mod error;
 mod family;

@@ -14,6 +14,7 @@ use skein_data::{
 };
 
 use super::run::{self, CpuClock, Limits, Run, times_needed};
+use crate::added_entries::AddedEntries;
 use crate::one_clock::OneClock;
 
 /// A run takes no further member once it has used the steps that so many may have. That is about 5 ms, or a few hundred sales.
@@ -43,7 +44,7 @@ pub(super) fn run(
     if !program.is_batch() {
         return run::run((program, visible_shard), source, (unix_us, clock), limits, work);
     }
-    let earlier = Earlier::new(source, unix_us / 1_000);
+    let (earlier, mut added) = (Earlier::new(source, unix_us / 1_000), AddedEntries::default());
     let (mut whole, mut one_clock) = (Run::default(), OneClock::for_pipeline(source.slots()));
     let (most_work, mut bytes) = (*work + room * limits.steps(), 0);
     for (index, mut member) in (0..).zip(program.members()) {
@@ -56,9 +57,14 @@ pub(super) fn run(
         }
         bytes += member.size_bytes();
         let has_room = whole.steps.len() + member.steps.len() < MAX_STEPS && bytes <= MAX_BYTES;
-        if !has_room || !member.fits_among_runs() || !one_clock.admits(&member.steps) {
+        if !has_room
+            || !member.fits_among_runs()
+            || !one_clock.admits(&member.steps)
+            || added.could_be_lost_to(&member.steps, || unix_us)
+        {
             break;
         }
+        added.note(&member.steps, || unix_us);
         if !has_failed(&member) && !earlier.foresee_decline(&mut member) {
             earlier.add(&member.steps);
         }

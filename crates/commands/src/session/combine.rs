@@ -7,11 +7,10 @@
 //! - A [**batch**](Transaction::batch) keeps them apart, and each gets its own answer. It is used as soon as one unit needs that,
 //!   and for scripts that are in blocks or beside other commands.
 
-use std::collections::BTreeMap;
-
 use skein_data::limits::{MAX_RUNS_IN_BATCH, MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{CollectionOp, Keep, Key, Level, NewId, Op, Step, StreamId, StreamOp, Transaction};
+use skein_data::{Level, Op, Step, Transaction};
 
+use crate::added_entries::AddedEntries;
 use crate::interpreter::Work;
 use crate::limits::{MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_MERGED_SCRIPTS};
 use crate::node::NodeInfo;
@@ -41,7 +40,6 @@ struct Traits {
     is_other: bool,
     writes: bool,
     is_watch: bool,
-    adds_entries: bool,
 }
 
 impl Traits {
@@ -60,7 +58,6 @@ impl Traits {
             traits.is_script |= matches!(op, Op::Eval(_));
             traits.lacks_source |= matches!(op, Op::Eval(eval) if eval.source.is_none());
             traits.writes |= op.writes();
-            traits.adds_entries |= adds_entry(op);
         }
         traits.is_other = traits.is_block || !traits.is_script;
         traits
@@ -82,25 +79,14 @@ impl Traits {
             is_other: self.is_other || other.is_other,
             writes: self.writes || other.writes,
             is_watch: self.is_watch || other.is_watch,
-            adds_entries: self.adds_entries || other.adds_entries,
         }
     }
-}
-
-fn on_stream(op: &Op) -> Option<&StreamOp> {
-    let Op::Collection(op) = op else { return None };
-    if let CollectionOp::Stream(op) = &**op { Some(op) } else { None }
-}
-
-fn adds_entry(op: &Op) -> bool {
-    matches!(on_stream(op), Some(StreamOp::Add { .. }))
 }
 
 /// The units that have been chosen so far.
 pub(super) struct Combination<'a> {
     plans: Vec<&'a Plan>,
-    /// Those that they add to, each with the least id that its first new entry is likely to get, and with the number of entries.
-    streams: BTreeMap<&'a Key, (StreamId, u64)>,
+    added: AddedEntries,
     traits: Traits,
     max_units: usize,
     steps: usize,
@@ -121,7 +107,7 @@ impl<'a> Combination<'a> {
         let clocks = FewClocks::new(host.slot_map());
         Self {
             plans,
-            streams: BTreeMap::new(),
+            added: AddedEntries::default(),
             traits,
             max_units,
             steps: 0,
@@ -139,19 +125,8 @@ impl<'a> Combination<'a> {
         self.plans.len()
     }
 
-    /// Whether `plan` trims a stream, or deletes from one, after the units so far have added to any, or removes what they have added.
     pub fn could_lose_entries_to(&self, plan: &Plan) -> bool {
-        let removes =
-            |step: &Step| matches!(on_stream(&step.op), Some(StreamOp::Trim(_) | StreamOp::Delete(_)));
-        let replaces = |step: &Step| match (on_stream(&step.op), self.streams.get(&step.key)) {
-            (Some(StreamOp::Add { trim: Some(trim), .. }), Some(&(first_id, added))) => match trim.keep {
-                Keep::Newest(kept) => kept <= added,
-                Keep::From(kept_id) => kept_id > first_id,
-            },
-            (_, Some(_)) => step.op.discards_value(self.host.unix_us() / 1_000),
-            (_, None) => step.op.flushes(),
-        };
-        self.traits.adds_entries && plan.steps().iter().any(|step| removes(step) || replaces(step))
+        self.added.could_be_lost_to(plan.steps(), || self.host.unix_us())
     }
 
     /// Goes past the next entry of the pipeline, which is answered after the transaction.
@@ -181,24 +156,9 @@ impl<'a> Combination<'a> {
             return false;
         }
         self.plans.push(plan);
-        if unit.adds_entries {
-            plan.steps().iter().for_each(|step| self.note_entry(step));
-        }
+        self.added.note(plan.steps(), || self.host.unix_us());
         (self.traits, self.entries) = (self.traits.union(unit), self.offered);
         true
-    }
-
-    fn note_entry(&mut self, step: &'a Step) {
-        const CLOCK_SLACK_MS: u64 = 1_000;
-        let Some(&StreamOp::Add { id, .. }) = on_stream(&step.op) else { return };
-        let least_id = || match id {
-            NewId::Exact(id) => id,
-            NewId::NextIn(ms) | NewId::Pinned(ms) => StreamId { ms, sequence: 0 },
-            NewId::Auto => {
-                StreamId { ms: (self.host.unix_us() / 1_000).saturating_sub(CLOCK_SLACK_MS), sequence: 0 }
-            }
-        };
-        self.streams.entry(&step.key).or_insert_with(|| (least_id(), 0)).1 += 1;
     }
 
     fn allows(&self, unit: Traits) -> bool {
