@@ -236,6 +236,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [A write is judged by its connection's progress, not by its age](progress-not-age.md)
 - [On databases 1 to 15, requests wait and are not refused](waiting-in-outages.md)
 - [Proving that stock clients book exactly once](stock-clients.md)
+- [Saved replies, and declines with names](saved-replies.md)
 - [Scripts](scripts.md)
 - [Contended scripts: deciders and turns](contended-scripts.md)
 - [Hot sales as applications write them](hot-sales.md)

@@ -25,6 +25,7 @@ class Service:
         command, environment = [PYTHON, "-B", "service.py", "0"], os.environ | {"SKEIN_URL": url}
         output = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL, "text": True}
         self.process = subprocess.Popen(command, cwd=ROOT / "examples/railway", env=environment, **output)
+        self.reason = None
         self.url = self.process.stdout.readline().strip()
 
     def close(self):
@@ -39,6 +40,7 @@ class Service:
         except urllib.error.HTTPError as error:
             if error.code != 409:
                 raise Failure(f"{path}?{query} got {error.code}: {error.read()}") from None
+            self.reason = json.load(error)
             return "declined"
 
     def post(self, path, order=None, **query):
@@ -85,12 +87,18 @@ def books_and_pages(cluster):
         token, sent = second = new_order()
         expect("a seat that is taken", book(2, bob, second), "declined")
         expect("its outcome", cluster.ask("OUTCOME", f"{{{train}}}:{token}", "SENT", sent), ["ABORTED"])
+        settle = lambda order: service.post("settlements", order, train=train)
+        expect("the first order, settled", settle(first), ticket)
+        expect("the second", (settle(second), service.reason), ("declined", "seat-not-free"))
+        unsent = new_order()
+        expect("one that has not arrived", (settle(unsent), service.reason), ("declined", "called-off"))
+        expect("when it arrives", (book(3, ann, unsent), service.reason), ("declined", "called-off"))
         book(5, ann), book(1, ann)
         pages = service.pages(ann, 2)
         expect("the first page", [ticket["seat"] for ticket in next(pages)], [1, 5])
         book(6, ann)
         expect("the other pages, after one more booking", list(pages), [[ticket]])
-        expect("a booking that Ann cannot pay", book(3, ann), "declined")
+        expect("a booking that Ann cannot pay", (book(3, ann), service.reason), ("declined", "no-funds"))
         expect("free seats and wallet", (service.free_seats(train), wallet(cluster, ann)), ([3, 4], MONEY - 4 * FARE))
 
 

@@ -7,8 +7,8 @@ const db = new Redis(process.env.SKEIN_URL ?? "redis://127.0.0.1:6379");
 // KEYS: the fare and the seat. ARGV: the wallet, which may be on any shard, and the order.
 const BOOK = `
   local fare = redis.call('GET', KEYS[1])
-  redis.call('REQUIRE', KEYS[2], 'ABSENT')
-  redis.call('REQUIRE', ARGV[1], 'GE', fare)
+  redis.call('REQUIRE', KEYS[2], 'ABSENT', 'ELSE', 'seat-taken')
+  redis.call('REQUIRE', ARGV[1], 'GE', fare, 'ELSE', 'no-funds')
   redis.call('SET', KEYS[2], ARGV[2])
   redis.call('ADD', ARGV[1], -fare)
   return fare
@@ -23,8 +23,9 @@ async function book(order, sent, fare, seat, wallet) {
       const [, [, paid]] = await block.exec();
       return `booked for ${paid}`;
     } catch (error) {
-      if (error.message.startsWith("DECLINED")) return "declined";
-      if (error.name === "ReplyError" && !error.message.startsWith("REFUSED")) throw error;
+      const [code, , name] = error.message.split(" "); // Such as `DECLINED 1 no-funds …`
+      if (code === "DECLINED") return `declined: ${name}`;
+      if (error.name === "ReplyError" && code !== "REFUSED") throw error;
       await sleep(100); // It was refused, or may or may not have gone through. Ask again.
     }
   }

@@ -23,8 +23,8 @@ def save(path: Path, text: str) -> None:
 
 def send(mailbox: Path, op: str, ticket: str) -> None:
     """A crash before the cursor is saved repeats this. The name makes that harmless, as a mail service's idempotency key would."""
-    sold_us, train, seat, fare, rider = ticket.split()
-    save(mailbox / f"{rider}.{sold_us}.{train}.{seat}.{op}.txt", f"Seat {seat} of {train} {TEXTS[op]} {fare}.\n")
+    sent, order, train, seat, fare, rider = ticket.split()
+    save(mailbox / f"{rider}.{sent}.{order}.{train}.{seat}.{op}.txt", f"Seat {seat} of {train} {TEXTS[op]} {fare}.\n")
 
 
 def main(mailbox: Path, target: list[str]) -> int:

@@ -27,6 +27,7 @@ ROUTES = {
     ("POST", "/top-ups"): railway.top_up,
     ("POST", "/bookings"): railway.book,
     ("GET", "/bookings"): bookings,
+    ("POST", "/settlements"): railway.settle_booking,
     ("POST", "/cancellations"): railway.cancel,
     ("GET", "/free-seats"): railway.free_seats,
     ("POST", "/waiting-list"): railway.join_waiting_list,
@@ -37,7 +38,7 @@ LARGEST = {"seat": 2_000, "seats": 2_000, "count": 100, "fare": 10**9, "amount":
 def checked(name, value):
     if name in LARGEST and 0 < int(value) <= LARGEST[name]:
         return int(value)
-    if name not in LARGEST and re.fullmatch(r"[\w -]{1,200}" if name == "after" else r"[\w-]{1,64}", value):
+    if name not in LARGEST and re.fullmatch(r"[\w -]{1,300}" if name == "after" else r"[\w-]{1,64}", value):
         return value
     raise ValueError(f"bad {name}")
 

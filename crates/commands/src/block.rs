@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use skein_data::limits::MAX_STEPS;
 use skein_data::script::Eval;
-use skein_data::{Blob, Database, TokenUse};
+use skein_data::{Blob, Database, Level, TokenUse};
 
 use crate::error::Error;
 use crate::family::{conditions, scripts};
@@ -19,7 +19,7 @@ use crate::limits::MAX_PENDING_BYTES;
 use crate::plan::Plan;
 use crate::reply::{Queued, ReplyFormat, Shape};
 use crate::saved_answer::Traces;
-use crate::{Args, NodeInfo};
+use crate::{Args, NodeInfo, layout};
 
 /// The initial capacity of a block. Most blocks never need more.
 const USUAL_COMMANDS: usize = 10;
@@ -158,15 +158,21 @@ impl Block {
     }
 
     /// Ends the block with `EXEC` and its arguments.
-    pub fn finish(mut self, args: Args) -> Result<(Box<Plan>, ReplyFormat), Error> {
+    pub fn finish(mut self, args: Args, level: Level) -> Result<(Box<Plan>, ReplyFormat), Error> {
         if let Some(reply) = self.error {
             return Err(*reply);
         }
         conditions::exec(&mut self.plan, args).map_err(Error::aborts)?;
         self.fingerprint.add("exec", args);
         self.plan.fingerprint = self.fingerprint.finish();
-        if let Some(token) = &mut self.plan.transaction.token {
-            token.purpose = TokenUse::Once { fingerprint: self.plan.fingerprint };
+        let (fingerprint, transaction) = (self.plan.fingerprint, &mut self.plan.transaction);
+        let saves_layout = transaction.token.is_some() && level >= Level::DATABASES;
+        let layout = saves_layout.then(|| layout::of(&self.queued, transaction.scripts().next().is_some()));
+        if let Some(token) = &mut transaction.token {
+            token.purpose = match layout.flatten() {
+                Some(layout) => TokenUse::OnceWithLayout { fingerprint, layout },
+                None => TokenUse::Once { fingerprint },
+            };
         }
         Ok((self.plan, ReplyFormat::Block(self.queued)))
     }

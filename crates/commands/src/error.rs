@@ -160,6 +160,10 @@ pub(crate) enum Error {
     InCommand { index: usize, cause: Box<Error> },
     #[error("DECLINED {0} the requirement is not met; nothing was applied")]
     Declined(usize),
+    #[error("DECLINED {index} {name} (the requirement is not met; nothing was applied)")]
+    DeclinedByName { index: usize, name: String },
+    #[error("ERR the reply was not saved with this token; send the block again to get it")]
+    ReplyNotSaved,
     #[error("DECLINED a requirement is not met; nothing was applied")]
     DeclinedSomewhere,
     #[error("REFUSED {0}")]

@@ -1,5 +1,6 @@
 //! The replies and the errors of the commands on consumer groups.
 
+use serde::{Deserialize, Serialize};
 use skein_data::{Blob, Output, StepError};
 
 use crate::error::{Error, quote};
@@ -16,7 +17,8 @@ pub(crate) const GROUP_DETAILS: MapNames = MapNames(
 );
 const CONSUMER_FIGURES: MapNames = MapNames(&["name", "pending", "idle"], None);
 
-/// An error names the group and the key, which no shard sends back.
+/// An error names the group and the key, which no shard sends back. Tokens save it, so it must not change.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct GroupShape {
     pub form: Form,
     pub group: Blob,
@@ -24,7 +26,7 @@ pub(crate) struct GroupShape {
     pub keys: Vec<(Blob, bool)>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Form {
     /// `XGROUP`: a number, or else `OK`.
     Manage,

@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use skein_data::{Blob, Database, Level, ShardId, TokenUse, parse_integer};
+use skein_data::{Blob, Database, Level, ShardId, parse_integer};
 
 use crate::block::{Block, copy_words, size_of_words};
 use crate::error::{Error, ProtocolError};
@@ -547,7 +547,7 @@ impl Interpreter {
                 Work::Unwatch(OK)
             }
             (Control::Exec, block) => {
-                match block.take().ok_or(Error::Invalid("EXEC without MULTI"))?.finish(args) {
+                match block.take().ok_or(Error::Invalid("EXEC without MULTI"))?.finish(args, node.level()) {
                     Ok((plan, format)) => Work::Run(plan, format),
                     Err(error) => Work::Unwatch(encode_error(&error)),
                 }
@@ -566,9 +566,8 @@ impl Interpreter {
                 Work::Reply(QUEUED)
             }
             (Control::Outcome, _) => {
-                let mut plan = Plan::boxed(self.unit_database());
-                plan.set_token(args, TokenUse::Outcome)?;
-                Work::Run(plan, ReplyFormat::Command(Shape::Outcome))
+                let (plan, format) = conditions::outcome(self.unit_database(), args)?;
+                Work::Run(plan, format)
             }
             (Control::Time, _) => Work::Run(Box::default(), ReplyFormat::Command(Shape::Time(0))),
             (Control::Select, _) => {

@@ -25,6 +25,7 @@ mod heat;
 mod hot_keys;
 mod interpreter;
 mod key_scan;
+mod layout;
 pub mod limits;
 mod login;
 mod node;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
 use skein_data::script::{Cause, ScriptFailure};
 use skein_data::{Answer, Blob, Database, Key, Output, Rejection, Score, StepError, ValueType};
 
@@ -59,6 +60,10 @@ pub(crate) enum Shape {
     Select(Pending, Database),
     /// How a token's transaction ended.
     Outcome,
+    /// The same, and its [reply](crate::layout).
+    OutcomeAndReply,
+    /// `OK`, for a requirement with this name.
+    NamedRequirement(Box<Blob>),
     /// A reply that needs no shard, and was written when its command was queued.
     Written(Box<[u8]>),
     /// `TIME`, with the last [reading](ReplyFormat::read_time) in microseconds.
@@ -73,8 +78,8 @@ pub(crate) enum Shape {
     Group(Box<GroupShape>),
 }
 
-/// Which parts of each field the reply includes.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Which parts of each field the reply includes. Tokens save it: add variants only at the end.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Columns {
     Names,
     Values,
@@ -130,7 +135,13 @@ impl ReplyFormat {
             }
             _ => None,
         };
-        match translated.as_ref().unwrap_or(answer) {
+        self.write_as_it_is(translated.as_ref().unwrap_or(answer), out);
+    }
+
+    /// For an answer whose positions are those of this format.
+    pub fn write_as_it_is(&self, answer: &Result<Answer, Error>, out: &mut Writer) {
+        match answer {
+            Ok(Answer::WithLayout(saved)) => self.write_as_it_is(&Ok(saved.1.clone()), out),
             Ok(Answer::Committed(outputs)) => self.write_commit(outputs, out),
             Ok(Answer::Rejected(rejection)) => self.write_rejection(*rejection, out),
             Ok(Answer::TokenMisused) => _ = out.error(&Error::TokenMisused),
@@ -153,7 +164,11 @@ impl ReplyFormat {
             (Self::Command(_), _) => out.integer(0),
             (Self::Block(_), Rejection::Conflict) => out.null_array(),
             (Self::Block(queued), Rejection::Declined { position }) => {
-                out.error(&Error::Declined(command_at(queued, position)))
+                let index = command_at(queued, position);
+                match queued.get(index).map(|command| &command.shape) {
+                    Some(Shape::NamedRequirement(name)) => out.error(&declined_by_name(index, name)),
+                    _ => out.error(&Error::Declined(index)),
+                }
             }
             (Self::Block(_), Rejection::Failed { error: error @ StepError::WatchTooOld, .. }) => {
                 out.error(&Error::from(error).aborts())
@@ -178,6 +193,7 @@ impl ReplyFormat {
             (Self::Command(Shape::Outcome), _) => out.status("ABORTED"),
             // Clients look for these two codes, so they stand in front even in a block.
             (_, Cause::NoSuchScript) => out.error(&Error::NoSuchScript),
+            (_, Cause::Declined(name)) => out.error(&declined_by_name(index.unwrap_or(0), name)),
             (_, &Cause::Rejected(Rejection::Declined { position: call })) => {
                 out.error(&Error::DeclinedInCall { index: index.unwrap_or(0), call })
             }
@@ -223,6 +239,10 @@ impl ReplyFormat {
     }
 }
 
+fn declined_by_name(index: usize, name: &[u8]) -> Error {
+    Error::DeclinedByName { index, name: String::from_utf8_lossy(name).into() }
+}
+
 fn command_at(queued: &[Queued], position: u32) -> usize {
     queued.partition_point(|command| command.end <= position)
 }
@@ -245,7 +265,7 @@ impl Shape {
         let first = outputs.first().map_or(&Output::Nil, |(_, output)| output);
         let yes = |output: &Output| matches!(output, Output::Integer(1));
         match self {
-            Self::Ok | Self::Watch(_) => out.ok(),
+            Self::Ok | Self::Watch(_) | Self::NamedRequirement(_) => out.ok(),
             Self::First => out.output(first),
             Self::OkIfSet if yes(first) => out.ok(),
             Self::OkIfSet => out.null(),
@@ -278,7 +298,7 @@ impl Shape {
                 pending.select(*database);
                 out.ok()
             }
-            Self::Outcome => out.status("COMMITTED"),
+            Self::Outcome | Self::OutcomeAndReply => out.status("COMMITTED"),
             Self::Written(reply) => out.raw(reply),
             Self::Time(unix_us) => write_time(*unix_us, out),
             Self::Script => out.translated(if let Output::String(reply) = first { reply } else { &[] }),

@@ -78,7 +78,7 @@ pub(crate) fn without_number(answer: &Answer) -> Option<Error> {
         _ => return None,
     };
     match cause {
-        Cause::Rejected(Rejection::Declined { .. }) => Some(Error::DeclinedSomewhere),
+        Cause::Rejected(Rejection::Declined { .. }) | Cause::Declined(_) => Some(Error::DeclinedSomewhere),
         Cause::Rejected(Rejection::Failed { error, .. }) => Some(Error::from(*error).aborts()),
         Cause::Error(text) => Some(Error::Script(String::from_utf8_lossy(text).into()).aborts()),
         Cause::Rejected(Rejection::Conflict) | Cause::NoSuchScript => None,

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use serde::{Deserialize, Serialize};
 use skein_data::{Blob, Output};
 
 use crate::group_reply::{GROUP_DETAILS, GROUP_FIGURES};
@@ -17,6 +18,8 @@ const INFO_NAMES: [&str; 6] = [
     "entries-added",
 ];
 
+/// Tokens save it: add variants only at the end.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum StreamShape {
     /// The keys whose outputs have entries, with those.
     Read(Box<[Blob]>),

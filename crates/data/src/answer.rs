@@ -152,6 +152,7 @@ impl Answer {
             Self::ScriptFailed(failure) => failure.size_bytes(),
             Self::Batch(answers) => answers.iter().map(|answer| OUTPUT_BYTES + answer.size_bytes()).sum(),
             Self::Partial(partial) => partial.whole.size_bytes(),
+            Self::WithLayout(saved) => saved.0.len() + saved.1.size_bytes(),
             Self::Stale(snapshots) => snapshots.iter().map(Snapshot::size_bytes).sum(),
             _ => 0,
         }
@@ -169,6 +170,15 @@ impl Answer {
             true => Self::Committed(Vec::new()),
             false => Self::combine(verdicts),
         }
+    }
+
+    /// A decline has the same rank with a name as without.
+    fn of_rejection(least: Rejection, verdicts: &[Verdict]) -> Self {
+        let named = verdicts.iter().find_map(|verdict| match verdict {
+            Verdict::ScriptFailed(failed) if failed.named_decline() == Some(least) => Some(failed.clone()),
+            _ => None,
+        });
+        named.map_or(Self::Rejected(least), Self::ScriptFailed)
     }
 
     /// A batch whose first member is stale is stale as a whole. The records for a later member may show writes that were never made.
@@ -201,6 +211,9 @@ impl Answer {
                 Verdict::SizesOnly(_) => has_sizes_only = true,
                 Verdict::WrongGuess(better) => guesses.extend_from_slice(better),
                 Verdict::Stale(snapshot) => snapshots.push((**snapshot).clone()),
+                Verdict::ScriptFailed(failed) if let Some(reason) = failed.named_decline() => {
+                    rejection = Some(rejection.map_or(reason, |least| reason.min(least)))
+                }
                 Verdict::ScriptFailed(failed) => failure = Some(failed.clone()),
                 Verdict::Batch(_) => is_batch = true,
                 Verdict::Moved | Verdict::Revision(_) => {}
@@ -223,7 +236,9 @@ impl Answer {
         if !snapshots.is_empty() {
             return Self::Stale(snapshots.into());
         }
-        if let Some(refusal) = rejection.map(Self::Rejected).or(failure.map(Self::ScriptFailed)) {
+        if let Some(refusal) =
+            rejection.map(|least| Self::of_rejection(least, verdicts)).or(failure.map(Self::ScriptFailed))
+        {
             return refusal;
         }
         let Some(spare_bytes) =

@@ -87,7 +87,9 @@ fn alone(steps: &[Step]) -> Transaction {
     for step @ Step { position, key, op } in steps {
         let key = key.clone();
         match op {
-            Op::Token(token) => member.token = Some(Token { key, sent_ms: token.0, purpose: token.1 }),
+            Op::Token(token) => {
+                member.token = Some(Token { key, sent_ms: token.0, purpose: token.1.clone() })
+            }
             op => member.steps.push(Step { position: position - step.member_start(), key, op: op.clone() }),
         }
     }
@@ -96,7 +98,11 @@ fn alone(steps: &[Step]) -> Transaction {
 
 impl Token {
     fn as_step(&self, position: u32) -> Step {
-        Step { position, key: self.key.clone(), op: Op::Token(Box::new((self.sent_ms, self.purpose))) }
+        Step {
+            position,
+            key: self.key.clone(),
+            op: Op::Token(Box::new((self.sent_ms, self.purpose.clone()))),
+        }
     }
 }
 

@@ -22,10 +22,17 @@ pub enum Cause {
     Rejected(Rejection),
     /// The node does not have it. No shard says this, so it is never saved under a token.
     NoSuchScript,
+    /// A requirement with this [name](crate::Op::Name) was false.
+    Declined(Blob),
 }
 
 impl ScriptFailure {
     pub(crate) fn size_bytes(&self) -> usize {
-        if let Cause::Error(text) = &self.cause { text.len() } else { 0 }
+        if let Cause::Error(text) | Cause::Declined(text) = &self.cause { text.len() } else { 0 }
+    }
+
+    /// The rejection that it stands for, if it is a decline with a name.
+    pub(crate) fn named_decline(&self) -> Option<Rejection> {
+        matches!(self.cause, Cause::Declined(_)).then_some(Rejection::Declined { position: self.position })
     }
 }

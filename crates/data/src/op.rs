@@ -87,6 +87,8 @@ pub enum Op {
     Headcount(Box<crate::Headcount>),
     /// Removes the keys of one database. Its own key stands for [all of them](crate::Database::all_keys). It needs level 4. No output.
     FlushDatabase,
+    /// The name of a script's requirement, which is the previous step and has the same key and position. It needs level 4. No output.
+    Name(Blob),
 }
 
 impl Op {
@@ -126,7 +128,7 @@ impl Op {
             Self::Type | Self::Length | Self::Version | Self::Walk(_) | Self::Inspect(_) => false,
             Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
             Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) | Self::Token(_) => true,
-            Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => false,
+            Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime | Self::Name(_) => false,
             Self::Listing(_) | Self::Missed(_) | Self::Headcount(_) => false,
             Self::Control(control) => !control.is_mark(),
             Self::Publish(_) | Self::FlushDatabase => true,
@@ -163,7 +165,7 @@ impl Op {
 
     /// Whether it reads or writes its key itself.
     pub fn uses_key(&self) -> bool {
-        !matches!(self, Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime)
+        !matches!(self, Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime | Self::Name(_))
     }
 
     /// Whether it can put values in a verdict, and not just a number or the like.
@@ -196,7 +198,7 @@ impl Op {
                 condition.payload_bytes()
             }
             Self::SetIf(condition, value) => condition.payload_bytes() + value.len(),
-            Self::Set(value) | Self::Append(value) | Self::Fail(value) => value.len(),
+            Self::Set(value) | Self::Append(value) | Self::Fail(value) | Self::Name(value) => value.len(),
             Self::Return(output) => output.payload_bytes(),
             Self::Publish(publish) => publish.message.len(),
             Self::Headcount(headcount) => headcount.answer.as_ref().map_or(0, Output::payload_bytes),

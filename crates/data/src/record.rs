@@ -99,9 +99,18 @@ pub enum Answer {
     Stale(Box<[Snapshot]>),
     /// The answers of the first members of a batch. The others have changed nothing, not even their tokens.
     Batch(Box<[Answer]>),
+    /// An answer that a token has saved, after the layout that came with the token. Only `OUTCOME` gets this.
+    WithLayout(Box<(Blob, Answer)>),
     /// Some of a pipeline's units have taken effect, and the others never will. Only a delegate says this, to its own sessions.
     #[serde(skip)]
     Partial(Box<PartialAnswer>),
+}
+
+impl Answer {
+    /// The answer itself, if it has a [layout](Self::WithLayout).
+    pub fn without_layout(self) -> Self {
+        if let Self::WithLayout(saved) = self { saved.1 } else { self }
+    }
 }
 
 /// The answer to a [loose](crate::Sharing::is_loose) transaction of which some units were withdrawn.

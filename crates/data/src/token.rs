@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Key, Record, Rejection, ShardTime, TokenRecord, Value, Verdict, Version};
+use crate::{Answer, Blob, Key, Record, Rejection, ShardTime, TokenRecord, Value, Verdict, Version};
 
 /// A token, as it travels in a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub struct Token {
 }
 
 /// What a transaction does with its token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TokenUse {
     /// `ONCE`: run the steps unless the token is known, and save the answer.
     Once {
@@ -28,6 +28,24 @@ pub enum TokenUse {
     },
     /// `OUTCOME`: answer as the token's transaction was answered, or else close the token with a conflict.
     Outcome,
+    /// As [`Once`](Self::Once), and the answer is saved [with a layout](Answer::WithLayout). It needs level 4.
+    OnceWithLayout {
+        /// The same as without.
+        fingerprint: u128,
+        /// How the answer becomes a reply. No shard looks into it.
+        layout: Blob,
+    },
+}
+
+impl TokenUse {
+    /// `None` for `OUTCOME`.
+    #[inline]
+    pub fn fingerprint(&self) -> Option<u128> {
+        match *self {
+            Self::Once { fingerprint } | Self::OnceWithLayout { fingerprint, .. } => Some(fingerprint),
+            Self::Outcome => None,
+        }
+    }
 }
 
 /// The time as a transaction sees it. The leader fixes it in the log, so that no replica reads a clock.
@@ -62,20 +80,22 @@ impl Token {
     pub(crate) fn verdict(&self, window: TokenWindow, stored: Option<Record>) -> Option<Verdict> {
         let kept = stored.filter(|record| record.deadline_ms >= Some(window.floor_ms));
         let kept = kept.map(|record| record.value).filter(|value| !self.is_newer_than(value));
-        let answer = match (kept, self.purpose) {
+        let answer = match (kept, self.purpose.fingerprint()) {
             (Some(Value::Token(saved)), _) if saved.answer == Answer::TokenExpired => saved.answer,
-            (Some(Value::Token(saved)), TokenUse::Once { fingerprint })
+            (Some(Value::Token(saved)), Some(fingerprint))
                 if saved.fingerprint.is_some_and(|saved| saved != fingerprint) =>
             {
                 Answer::TokenMisused
             }
-            (Some(Value::Token(saved)), _) => saved.answer,
+            // A resend knows its own layout, and its node may expect none.
+            (Some(Value::Token(saved)), Some(_)) => saved.answer.without_layout(),
+            (Some(Value::Token(saved)), None) => saved.answer,
             _ if self.sent_ms.is_some_and(|sent| sent < window.floor_ms.max(window.wall_floor_ms)) => {
                 return Some(Verdict::TokenTooOld);
             }
             _ if window.is_sent_in_future => Answer::SentInFuture,
-            (_, TokenUse::Outcome) => return Some(Verdict::No(Rejection::Conflict)),
-            (_, TokenUse::Once { .. }) => return None,
+            (_, None) => return Some(Verdict::No(Rejection::Conflict)),
+            (_, Some(_)) => return None,
         };
         Some(Verdict::DecidedByToken(Box::new(answer)))
     }
@@ -88,13 +108,15 @@ impl Token {
 
     /// The record that saves `answer` under this token.
     pub(crate) fn record(&self, answer: Answer, window: TokenWindow) -> Record {
-        let fingerprint = match self.purpose {
+        let (fingerprint, answer) = match &self.purpose {
             // It may replace a forgotten record, which a copy with a lower floor would still have seen.
             _ if answer == Answer::TokenExpired => {
-                Some(self.sent_ms.unwrap_or(0).max(window.floor_ms.saturating_sub(1)).into())
+                (Some(self.sent_ms.unwrap_or(0).max(window.floor_ms.saturating_sub(1)).into()), answer)
             }
-            TokenUse::Once { fingerprint } => Some(fingerprint),
-            TokenUse::Outcome => None,
+            TokenUse::OnceWithLayout { fingerprint, layout } => {
+                (Some(*fingerprint), Answer::WithLayout(Box::new((layout.clone(), answer))))
+            }
+            other => (other.fingerprint(), answer),
         };
         // Never earlier than `sent_ms`: by the time the token is forgotten a resend counts as expired,
         // however wrong the client's clock or the shard's may be.

@@ -81,6 +81,7 @@ fn name(Delivery { id, proposed, decision, .. }: &Delivery, if_rejected: &str) -
     let ended = match Answer::of(&decision.verdicts) {
         Answer::Committed(_) => "committed",
         Answer::Batch(_) => "is a batch",
+        Answer::WithLayout(_) => "is a saved answer",
         _ => if_rejected,
     };
     format!("transaction {id:?}, which {ended} on shards {:?}", proposed.destinations)

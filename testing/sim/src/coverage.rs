@@ -128,6 +128,7 @@ impl Observation {
             Ok(Answer::Rejected(Rejection::Failed { .. })) => Self::Failed,
             Ok(Answer::ScriptFailed(_)) => Self::ScriptFailed,
             Ok(Answer::Stale(_)) => Self::ScriptStale,
+            Ok(Answer::WithLayout(saved)) => Self::of(&Ok(saved.1.clone())),
             Ok(Answer::Batch(_) | Answer::Partial(_)) => Self::BatchAnswered,
             Ok(Answer::TokenMisused) => Self::TokenMisused,
             Ok(Answer::TokenExpired) => Self::TokenExpired,

@@ -51,7 +51,7 @@ fn is_of_plain_steps(answer: &Answer, program: &Transaction) -> bool {
 }
 
 /// Turns the positions of a run's steps into those of the request's own.
-pub(super) fn in_programs_terms(mut answer: Answer) -> Answer {
+pub(crate) fn in_programs_terms(mut answer: Answer) -> Answer {
     match &mut answer {
         Answer::Committed(outputs) => outputs.retain_mut(|(position, _)| {
             let call;

@@ -1,7 +1,7 @@
 //! `redis.call`: a script's commands go through the same table and the same planners as a client's.
 
 use skein_data::script::{Eval, Recorder};
-use skein_data::{Database, Output, ShardId, Step};
+use skein_data::{Blob, Database, Op, Output, ShardId, Step};
 use skein_lua::{Host, Stop};
 
 use super::counts::Counts;
@@ -242,6 +242,11 @@ impl<'r, 'a> Calls<'r, 'a> {
             Some(self.eval.seed.wrapping_add(u64::from(self.count).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
         outputs.clear();
         let shape = planner(plan, args)?;
+        // Its client's node may never see the run that counts, so the name must go to the shard.
+        if let Shape::NamedRequirement(name) = &shape {
+            Error::unless_active(skein_data::Level::DATABASES, self.eval.level)?;
+            plan.push(args[0], Op::Name(Blob::clone(name)))?;
+        }
         if !self.clock.admits(plan.steps()) {
             return Err(Error::PttlOfTwoShards);
         }

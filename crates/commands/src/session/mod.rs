@@ -454,10 +454,9 @@ impl Session {
             None => pipeline.complete(answer, output),
             Some(AsyncUnit { tag, term, protocol, awaited: Awaited::Answer(format), .. }) => {
                 let out = &mut Writer { bytes: output.tail(), protocol };
-                format.write(
-                    answer,
-                    if let Some(term) = term { out.tag_unconfirmed(tag.id, term) } else { out.tag(tag.id) },
-                );
+                let out =
+                    if let Some(term) = term { out.tag_unconfirmed(tag.id, term) } else { out.tag(tag.id) };
+                crate::layout::write(&format, answer, out);
             }
             Some(_) => panic!("{id:?} is not for a transaction"),
         });

@@ -17,7 +17,6 @@ use super::overdue::{Delay, Started};
 use super::probation::Probation;
 use super::watches::{Renewal, Watches, invites_resend};
 use super::window::{ScriptBatches, Window};
-use crate::NodeInfo;
 use crate::error::Error;
 use crate::family::channels::Effect;
 use crate::interpreter::Work;
@@ -27,6 +26,7 @@ use crate::reply::{Outputs, ReplyFormat, Shape, take_before};
 use crate::resp::{Buffer, Protocol};
 use crate::subscribers::Subscriber;
 use crate::survey::ClientRow;
+use crate::{NodeInfo, layout};
 
 /// The queue is shrunk to this capacity whenever it is empty.
 const KEPT_ENTRIES: usize = 64;
@@ -477,7 +477,7 @@ impl Pipeline {
         if let ReplyFormat::Command(Shape::Watch(keys)) = format {
             self.watches.on_answer(keys, answer, self.watch_sent_us);
         }
-        format.write(answer, &mut entry.writer(output));
+        layout::write(format, answer, &mut entry.writer(output));
     }
 
     fn answer_batch(&mut self, answers: &[Answer], withdrawn: &[u32], output: &mut Buffer) {

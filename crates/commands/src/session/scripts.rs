@@ -306,7 +306,9 @@ fn is_merged(execution: &Execution) -> bool {
 
 fn is_decline(answer: &Answer) -> bool {
     match answer {
-        Answer::ScriptFailed(failure) => matches!(failure.cause, Cause::Rejected(Rejection::Declined { .. })),
+        Answer::ScriptFailed(failure) => {
+            matches!(failure.cause, Cause::Rejected(Rejection::Declined { .. }) | Cause::Declined(_))
+        }
         _ => matches!(answer, Answer::Rejected(Rejection::Declined { .. })),
     }
 }

@@ -15,7 +15,7 @@ const SCRIPTS: &[&str] = &[
     "return redis.call('GET', KEYS[1])",
     "redis.call('SET', KEYS[1], redis.call('GET', KEYS[2]) or ARGV[1])",
     "local n = redis.call('INCR', KEYS[1]) redis.call('REQUIRE', KEYS[2], 'GE', 1) redis.call('ADD', KEYS[2], -1) return n",
-    "redis.call('REQUIRE', KEYS[2], 'ABSENT') return redis.call('APPEND', KEYS[1], ARGV[1])",
+    "redis.call('REQUIRE', KEYS[2], 'ABSENT', 'ELSE', 'taken') return redis.call('APPEND', KEYS[1], ARGV[1])",
     "redis.call('DEL', KEYS[2]) redis.call('REQUIRE', KEYS[2], 'ABSENT') return redis.call('INCR', KEYS[1])",
     "redis.call('REQUIRE', KEYS[2], 'FIELD', 'f', 'EQ', ARGV[1]) return redis.call('INCR', KEYS[1])",
     "redis.call('HSET', KEYS[1], 'f', ARGV[1]) return redis.pcall('HGETALL', KEYS[2])",
@@ -33,7 +33,7 @@ const SCRIPTS: &[&str] = &[
 /// `S` stands for a script, `T` for a token, `K` for a key and `V` for a value.
 const UNITS: &str = "S, S, MULTI; ONCE T SENT 0; S; EXEC, MULTI; ONCE T SENT 0; S; EXEC, MULTI; INCR K; S; GET K; S; EXEC, \
     MULTI; ONCE T SENT 0; REQUIRE K EXISTS; S; EXEC XX K, MULTI; ONCE T SENT 0; REQUIRE K GE V; ADD K V; INCR K; EXEC, \
-    GET K, SET K V, ADD K V, INCR K, DEL K, RENAME K K, MSETNX K V K V, SETEX K 9 V, WATCH K, OUTCOME T SENT 0, PING, \
+    GET K, SET K V, ADD K V, INCR K, DEL K, RENAME K K, MSETNX K V K V, SETEX K 9 V, WATCH K, OUTCOME T SENT 0 WITHREPLY, PING, \
     EVALSHA ffffffffffffffffffffffffffffffffffffffff 0";
 
 fn unit() -> impl Strategy<Value = Vec<u8>> {

@@ -13,6 +13,7 @@ mod long_watches;
 mod loops;
 mod memory;
 mod merged;
+mod outcomes;
 mod pipelines;
 mod resends;
 mod scripts;

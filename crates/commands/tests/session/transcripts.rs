@@ -147,6 +147,7 @@ transcripts!(
     lost_multi,
     select,
     requirements,
+    outcomes,
     overdue,
     tokens,
     scripts,

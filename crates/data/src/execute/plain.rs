@@ -393,6 +393,7 @@ fn read_step<'a>(input: &mut Input<'a>, name: &'a [u8], last: &mut LastStep<'a>)
                 (LastStep::Silent, Op::Expect(Expected::Success | Expected::Output(Output::Nil))) => {
                     Meaning::Nothing
                 }
+                (_, Op::Name(_)) => Meaning::Nothing,
                 (_, Op::Return(output)) => Meaning::Output(output),
                 (_, Op::Get) => {
                     *last = LastStep::Get(name);

@@ -148,6 +148,7 @@ pub(super) const COMMANDS: &[&str] = &[
 pub(super) const CONDITIONS: &[&str] = &[
     "REQUIRE $string EXISTS",
     "REQUIRE $string NE $value",
+    "REQUIRE $string NE $value ELSE same",
     "REQUIRE $hash FIELD $field NE $value",
     "REQUIRE $counter GE $negative; ADD $counter 1",
 ];
@@ -158,6 +159,7 @@ pub(super) const LONE_COMMANDS: &[&str] = &[
     "RANDOMKEY",
     "DBSIZE",
     "OUTCOME $token SENT $now",
+    "OUTCOME $token SENT $now WITHREPLY",
     "CLUSTER SHARDS",
     "WATCH ... $string; MULTI; SET $fresh $short; EXEC",
     "WATCH ... $fresh",

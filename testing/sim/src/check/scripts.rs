@@ -15,7 +15,7 @@ use skein_data::{
     Answer, Blob, Condition, Deadline, ExpireIf, ExpiryOp, HashOp, Key, MapStore, Op, StepError,
 };
 use skein_data::{Glob, Space, Transaction, Value, Verdict, Version, Write};
-use skein_data::{Output, Part, Record, Records, Rejection, Step, Timestamp, TokenRecord, TokenUse};
+use skein_data::{Output, Part, Record, Records, Rejection, Step, Timestamp, TokenRecord};
 use skein_lua::{Budget, Failure, Host, Invocation, Stop};
 
 use super::deletions::{Deletions, window};
@@ -65,10 +65,7 @@ pub(super) fn writes(
     let keys: BTreeSet<_> = state.keys().chain(after.keys()).collect();
     let changed = keys.into_iter().filter(|&key| state.get(key) != after.get(key));
     let saved = token.iter().map(|token| {
-        let fingerprint = match token.purpose {
-            TokenUse::Once { fingerprint } => Some(fingerprint),
-            TokenUse::Outcome => None,
-        };
+        let fingerprint = token.purpose.fingerprint();
         let value = Value::Token(Box::new(TokenRecord { fingerprint, answer: answer.clone() }));
         (token.key.clone(), Some(Record { value, version: Version::default(), deadline_ms: Some(0) }))
     });

@@ -75,6 +75,7 @@ impl Tokens {
         now_us: u64,
     ) -> CheckResult {
         let Some(token) = &asked.token else { return Ok(()) };
+        let answer = if let Answer::WithLayout(saved) = answer { &saved.1 } else { answer };
         // No simulated clock is wrong by a day.
         let is_in_future = token.sent_ms.is_some_and(|sent_ms| sent_ms > now_us / 1_000 + 86_400_000);
         let is_told_so = *answer == Answer::SentInFuture;

@@ -171,7 +171,7 @@ impl Request {
             ScriptWithToken => once(script("", "")),
             Sale => sale(""),
             RepeatedSale => sale("").repeat(2),
-            GatedSale => sale("redis.call('REQUIRE', 'gate', 'ABSENT')"),
+            GatedSale => sale("redis.call('REQUIRE', 'gate', 'ABSENT', 'ELSE', 'closed')"),
             Gate => rng.pick(&["SET gate closed\r\n", "DEL gate\r\n"]).into(),
             Padding => format!("ECHO {}\r\n", "x".repeat(30_000)),
         };
@@ -200,7 +200,7 @@ impl Request {
             Kind::Padding => text.starts_with("$30000 "),
             _ if text.starts_with("-REFUSED") => true,
             Kind::Gate => !text.starts_with('-'),
-            Kind::GatedSale if text.starts_with("-DECLINED 1 the requirement in call 1 ") => true,
+            Kind::GatedSale if text.starts_with("-DECLINED 1 closed ") => true,
             Kind::DeclinedBlock => text.starts_with("-DECLINED") || is_watch_failure(text),
             Kind::FailingScript => text.contains("on purpose"),
             // A block that is refused leaves its watches to the next.

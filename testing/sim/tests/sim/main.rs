@@ -70,6 +70,7 @@ mod resizing;
 mod restores;
 mod rolling;
 mod rota;
+mod saved_replies;
 mod script;
 mod script_batches;
 mod script_time;

@@ -451,25 +451,25 @@ fn a_shard_with_a_small_disk_answers_for_the_tokens_that_it_knows() -> TestResul
         cluster.run(500 * DELAY_US)?;
         Ok(cluster.world.reply(ticket).cloned().ok_or("no reply")?)
     };
-    let (once, steps) = (TokenUse::Once { fingerprint: 1 }, "get x0, get w0, set n1 a");
+    let (once, steps) = (|| TokenUse::Once { fingerprint: 1 }, "get x0, get w0, set n1 a");
     // These tokens are on shards 0, 1 and 2.
     for name in ["{b}", "{c}", "{a}"] {
         for shrinks in [false, true] {
             let mut cluster = small_disk()?;
             cluster.world.shrink_disk(node("s0b")?, 3 * MARGIN_BYTES / 2);
             cluster.run(1_000 * DELAY_US)?;
-            let first = ask(&mut cluster, name, once, steps)?;
+            let first = ask(&mut cluster, name, once(), steps)?;
             ensure(matches!(first, Ok(Answer::Committed(_))), (name, first.as_ref().err()))?;
             match shrinks {
                 true => cluster.world.shrink_disk(node("s0b")?, MARGIN_BYTES / 2),
                 false => _ = cluster.ask("s0a", &format!("set w0 {}", "v".repeat(30_000)))?,
             }
             cluster.run(1_000 * DELAY_US)?;
-            for (purpose, steps) in [(once, steps), (TokenUse::Outcome, "")] {
-                let again = ask(&mut cluster, name, purpose, steps)?;
+            for (purpose, steps) in [(once(), steps), (TokenUse::Outcome, "")] {
+                let again = ask(&mut cluster, name, purpose.clone(), steps)?;
                 ensure(again == first, (name, shrinks, purpose, again.err()))?;
             }
-            assert_eq!(ask(&mut cluster, "{a}new", once, steps)?, Err(Refusal::DiskTooSmall(0)));
+            assert_eq!(ask(&mut cluster, "{a}new", once(), steps)?, Err(Refusal::DiskTooSmall(0)));
         }
     }
     Ok(())
