@@ -45,7 +45,7 @@ Two-core virtual machines, with the variants in shuffled slices of one run, abou
 
 **Wrong guesses.**
 
-- That a packet costs a fixed 60 µs. With 2,000 fewer, a leader's kernel time fell by only 0.03 to 0.04 of a core, and a follower's rose by 0.15. Much of the cost seems to be waking the tunnel's threads, and at a leader those are often awake anyway.
+- That a packet costs a fixed 60 µs. With 2,000 fewer, a leader's kernel time fell by only 0.03 to 0.04 of a core, and a follower's rose by 0.12 to 0.15. Much of the cost seems to be waking the tunnel's threads, and at a leader those are often awake anyway.
 - That any status query should end the use of carriers between two leaders. In the simulator an overloaded leader then lost its carriers just when it needed them. Now the sender repeats its older parcels directly, and only a copy that arrives *before* its original counts as a broken way.
 - That patient packets could leave their shard directly, and be carried only into the other. That saved nothing, presumably because TCP acks what flows one way.
 

@@ -67,3 +67,39 @@ impl Parcel {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Request, Routing};
+
+    fn node(shard: u16) -> NodeId {
+        NodeId { shard, replica: 1 }
+    }
+
+    fn parcel(from: u16, to: u16, messages: &[Message], rest: &[u8]) -> Parcel {
+        let mut contents = Vec::new();
+        messages.iter().for_each(|message| crate::encode(message, &mut contents));
+        let (contents, trip) = ([&contents, rest].concat().into(), Trip::Carried);
+        Parcel { from: node(from), to: node(to), entry: 0, is_urgent: false, number: 1, trip, contents }
+    }
+
+    #[test]
+    fn a_parcel_ends_at_garbage_at_another_parcel_and_at_what_only_its_sender_may_say() {
+        let good = Message::Request(Request::Ended(Vec::new()));
+        for bad in [parcel(2, 1, &[], &[]).into(), Routing::NotLeader(None).into()] {
+            let parcel = parcel(0, 1, &[good.clone(), bad, good.clone()], &[]);
+            assert_eq!(parcel.messages().count(), 1);
+        }
+        assert_eq!(parcel(0, 1, &[good.clone(), good], &[0xff; 9]).messages().count(), 2);
+    }
+
+    #[test]
+    fn a_parcel_passes_only_forwards_and_only_between_two_shards() {
+        let hops = [(0, 0), (0, 1), (1, 1), (1, 0), (2, 1), (0, 2)];
+        let passes =
+            |parcel: Parcel| hops.map(|(sender, receiver)| parcel.may_pass(node(sender), node(receiver)));
+        assert_eq!(passes(parcel(0, 1, &[], &[])), [true, true, true, false, false, false]);
+        assert_eq!(passes(parcel(1, 1, &[], &[])), [false; 6]);
+    }
+}

@@ -287,7 +287,8 @@ impl Carrying {
     /// Sends the parcels that are due, or that have a packet to ride on. Returns when the next are due.
     fn release_held(&mut self, cx: &mut Context) -> u64 {
         for (to, _) in cx.effects.sends().filter(|(to, _)| to.shard == cx.me.shard) {
-            let held = &mut self.held[usize::from(to.replica)];
+            // A transaction's id, which a peer has made up, may name any replica as its delegate.
+            let Some(held) = self.held.get_mut(usize::from(to.replica)) else { continue };
             (held.sent_us, held.due_us) = (cx.now_us, held.due_us.and(Some(cx.now_us)));
         }
         for (replica, held) in (0..).zip(&mut self.held) {

@@ -1,5 +1,6 @@
 //! Bookings on noisy machines. All times are simulated.
 
+use skein_protocol::{Mark, PacketBudget};
 use skein_sim::fleet::{Fleet, FleetFault, Hosts};
 
 use crate::cluster::{TestResult, ensure};
@@ -30,4 +31,12 @@ fn steal_and_slow_syncs_each_lengthen_the_tail() -> TestResult {
 fn every_shard_commits_within_a_second_of_the_loss_of_a_zone() -> TestResult {
     let report = Fleet { fault: Some(FleetFault::LostZone), ..FLEET }.run(0)?;
     ensure(report.commits_again_us < 1_000_000 && report.all.us(1_000) < 1_000_000, report.to_string())
+}
+
+#[test]
+fn so_it_does_while_the_lost_followers_carry_packets() -> TestResult {
+    let packet_budget = Some(PacketBudget { all: 0, urgent: 0 });
+    let report = Fleet { fault: Some(FleetFault::LostZone), packet_budget, ..FLEET }.run(0)?;
+    let is_quick = report.commits_again_us < 1_000_000 && report.all.us(1_000) < 1_000_000;
+    ensure(is_quick && report.count(Mark::ParcelResent) > 0, report.to_string())
 }
