@@ -1,6 +1,6 @@
 # Pacing by the machine's load
 
-Status: built and measured, but not merged. [The patch](patches/pacing-by-load.patch) applies to 91d066f5. It still needs [the checks below](#what-is-left).
+Status: current. The figures are of its first form, on 91d066f5, unless they are under [Before it was merged](#before-it-was-merged).
 
 **Problem.** [The pacing](pacing.md) goes by how late timers fire. Whatever saves CPU makes them less late, so the batches shrink, and the saving is spent on more turns.
 At 8 × 3 and 120,000 bookings a second, a booking costs 160 µs with about 20 of 32 cores busy, and turns still last under half a millisecond. Busy cores slow each other long before timers are late.
@@ -22,15 +22,15 @@ scripts/phases --rate 120000 old:ignore_load=true rule:
 It compares each phase with the control of the same cycle, and gives the standard error. It leaves out the stores' flushes, about 10 µs, which come in bursts.
 On a calm machine the error is 1 to 5 µs in 155. Two identical phases differed by 3.1 ± 1.5, so with four cycles believe only what exceeds 5 µs.
 
-**It does not cure a noisy host.** When that withheld 1 to 8 cores, queues outlasted the phases, and the errors reached 60 µs. Six sweeps were spoilt by noise, and one nearly. The tool should print the steal, and does not yet.
+**It does not cure a noisy host.** When that withheld 1 to 8 cores, queues outlasted the phases, and the errors reached 60 µs. Six sweeps were spoilt by noise, and one nearly. So the tool prints the steal.
 
 ## The rule
 
 - The host reads how busy the cores are on which it may run, four times a second, and only while there is something to batch. It passes that to `take_turn`.
 - One core's worth is subtracted. The **pressure** then rises from none at 25% to full at 45%. So 32 cores feel it from 28% busy, and two cores from 75%.
 - Under full pressure a turn lasts a quarter of the least commit time, and at most 0.7 ms. A round is eight turns, as before. If lateness asks for more, it still gets it.
-- A follower's turn is half as long again, but only for 50 ms after its shard has delivered four transactions at once. So a lone client waits for nobody's batch, even on a busy machine.
-- A node with a machine of its own counts the pressure only as far as its own load explains it.
+- Under any pressure a follower's turn is half as long again as a leader's longest, but only for 50 ms after its shard has delivered four transactions at once. So a lone client waits for nobody's batch, even on a busy machine.
+- Only what the cluster may have used counts: the node's own CPU, and twice as much for each other node on its host.
 
 I chose a slope rather than a threshold, because longer turns lower the load, and would flip a threshold back. I built no threshold to compare.
 
@@ -106,13 +106,23 @@ I did not find why the run at 140,000 left bookings unanswered, and it had no co
 - **I expected the gain to carry over to 160,000.** It is 3 to 5 µs there, presumably because lateness has already lengthened the turns. Pacing will not raise the ceiling much.
 - **Other turns for the frontends' own threads** (0.3 or 1 ms) showed no clear gain, in one noisy run.
 
+## Before it was merged
+
+- **Strangers.** Clients that wait for each answer lose throughput to longer rounds, and gain nothing if other programs keep the machine busy. The tests of a busy CI are such a case.
+  So the pressure is bounded by the node's own CPU. Nine nodes on 32 cores feel none until each uses over half a core.
+- **Followers get a whole nap or none,** since part of one was only a further wake-up.
+- **A cap on lateness lost.** One noisy run had suggested turns of at most 0.7 ms while there is a core for each node. Near saturation that was never better than the old rule, whose turns then grow to 1.5 ms. I took it out.
+
+| Offered, within one run | Withheld | Capped: CPU; median | The old rule |
+| --- | --- | --- | --- |
+| 135,000 | 4.5 | 132; 50 | 130; 52 |
+| 150,000, with a compiler profile | 3 | 127; 87 | 123; 67 |
+| 190,000 on 16 × 3, likewise | 0.3 | 109; 85 | 109; 72 |
+| 140,000 in separate runs, the capped one being the machine's first | 0.6 | 152; 28 | 147; 23 |
+
+- **More nodes than cores need no rule of their own.** At 60 × 3 and 100,000, lateness already gives turns of 1.5 ms and rounds of 12, for 238 µs and a median of 32.4. Rounds of 9 ms gave 243 and 35.9, and followers without naps 245 and 31.0.
+- **The simulator** plays the load seeds on a busy machine with `skein-lab sim --load busy-machine`. Six of 200 miss a bound on speed, against three on an idle one: three have 97 to 98.9% of their bystanders prompt, and three recover in over 2 s. None breaks safety or fails to recover. The usual load seeds are unchanged. All eight mutants are caught.
+
 ## What is left
 
-1. **Before merging:** the whole CI, and the load and overload seeds with a busy machine reported. No seed reports one yet, so only the six tests of `busy_machines.rs` run the rule. Each of its seven mutants failed its test when switched on by hand, but the mutant tool has not run them.
-   The new tests of the server and of `machine_load.rs` have only been compiled, and `scripts/lint` has not seen `scripts/phases`. The changelog and `docs/performance.md` are not updated.
-2. A model's independent check under faults, with kills and pauses at the peak. Runs of 60 s.
-3. Clients that wait for each answer, on a machine that other programs keep busy. With four or more of them, longer rounds are lost throughput. The cluster tests on a busy machine are such a case.
-4. Real two-core servers. Only the simulator shows that their waits stay. A container's CPU quota is not seen at all, so lateness still governs there.
-5. Give followers a whole nap or none. At 20,000 that is 63 µs for 0.8 ms.
-6. Cap what lateness may add while there are fewer nodes than cores. With two cores withheld, the old rule had a median of 35 ms, and fixed turns of 0.7 ms with rounds of 6 had 25 at the same CPU. That is one run.
-7. More nodes than cores get no rule of their own. Turns of 1.5 ms and rounds of 9 saved a fifth at 20 × 3, but cost 10 ms.
+A container's CPU quota is not seen, so only lateness governs there. The rule's effect on real two-core servers was not measured by itself.

@@ -174,6 +174,11 @@ pub(crate) fn thread_cpu_us() -> u64 {
     read_us(ClockId::ThreadCPUTime)
 }
 
+/// The same for all threads of the process.
+pub(crate) fn process_cpu_us() -> u64 {
+    read_us(ClockId::ProcessCPUTime)
+}
+
 fn read_us(clock: ClockId) -> u64 {
     let time = clock_gettime(clock);
     time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1_000

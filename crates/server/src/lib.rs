@@ -36,6 +36,7 @@ mod interrupts;
 mod key_counts;
 mod levels;
 mod loop_load;
+mod machine_meter;
 mod membership;
 mod monitoring;
 mod moves_note;

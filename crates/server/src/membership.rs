@@ -90,6 +90,11 @@ impl Membership {
         &self.own
     }
 
+    /// How many nodes of the `config` have this one's host.
+    pub fn nodes_on_host(&self, config: &Config) -> usize {
+        config.nodes().filter(|(_, node)| node.peer.host == self.own.peer.host).count()
+    }
+
     /// The server that this one copies from, if the config has this one as a learner.
     pub fn predecessor(&self) -> Option<&NodeConfig> {
         Some(self.config.node(self.me)).filter(|listed| listed.generation < self.own.generation)

@@ -18,6 +18,9 @@ pub(crate) struct Switches {
     /// Replaces the budget that the cores give, also where nodes share a machine and so have none. There carriers only add work, so this
     /// is for counting packets, or for a control with huge numbers. See `journal/carriers.md`.
     pub carry: Option<PacketBudget>,
+    /// Paces as if the machine were idle. That shortens a busy machine's waits and costs CPU, so it is only the control for that
+    /// rule. See `journal/pacing-by-load.md`.
+    pub ignore_load: bool,
 }
 
 pub(crate) struct SwitchFile {

@@ -129,6 +129,7 @@ impl ApplyQueue {
     fn hand_over(&mut self, applied: Index, deliveries: Vec<Delivery>, must_cut: bool, cx: &mut Context) {
         let (index, was_recording) = (self.txn_table.position.index, self.recording.is_on);
         let stretch = self.recording.cut(&self.txn_table, deliveries.len(), must_cut, cx);
+        cx.pacing.on_delivered(deliveries.len(), cx.now_us);
         if !deliveries.is_empty() {
             (self.applied, self.handed) = (applied, index);
             self.unapplied.push_back((index, deliveries.iter().map(|delivery| delivery.cost_bytes).sum()));

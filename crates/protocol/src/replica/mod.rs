@@ -294,7 +294,7 @@ impl Replica {
             self.first_tail.or(self.group.known_leader().map(|_| self.group.log().tail().index));
         self.replayed = self.replayed || (self.group.known_leader().is_some() && !self.is_replaying());
 
-        self.cx.pacing.on_turn(self.delegate.requests());
+        self.cx.pacing.on_turn(self.delegate.requests(), self.cx.now_us);
         let gossip_us = self.gossip.flush(&mut self.cx);
         let outcomes = self.scheduler.as_mut().map(|scheduler| std::mem::take(&mut scheduler.outcomes));
         let carrying_us = self.carrying.dispatch(self.group.rounds().zip(outcomes), &mut self.cx);

@@ -9,7 +9,7 @@ use std::ops::DerefMut;
 use skein_data::View;
 
 use super::{Input, Replica};
-use crate::{Admission, Effect, Index, Now, Refusal};
+use crate::{Admission, Effect, Index, MachineLoad, Now, Refusal};
 
 /// What the host has read as a turn begins.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +20,8 @@ pub struct Readings {
     pub suspended_us: u64,
     /// How far the store has applied the log, unless the host [says so](Replica::handle_applied) as it happens.
     pub applied: Option<Index>,
+    /// How busy the machine has lately been. It need be fresh only while the replica [has batches](TurnEnd::has_batches).
+    pub machine: MachineLoad,
 }
 
 /// When the host should take the next turn.
@@ -29,6 +31,8 @@ pub struct TurnEnd {
     pub wake_us: u64,
     /// How long the host's threads should let pass between the starts of two turns, so that their input gathers.
     pub batching_delay_us: u64,
+    /// Whether it has more work than a lone client gives, so that waiting could pay.
+    pub has_batches: bool,
     /// Whether it is also due as soon as the store has applied more. The host should then hurry the store.
     pub awaits_store: bool,
     /// How many of its clients' requests this turn has taken up.
@@ -43,7 +47,7 @@ pub fn take_turn<A: DerefMut<Target = Admission>>(
     replica: &mut Replica,
     admission: impl Fn() -> A,
     has_risen: impl FnOnce() -> bool,
-    Readings { now, suspended_us, applied }: Readings,
+    Readings { now, suspended_us, applied, machine }: Readings,
     store: &impl View,
 ) -> TurnEnd {
     applied.into_iter().for_each(|index| replica.handle_applied(index));
@@ -57,6 +61,7 @@ pub fn take_turn<A: DerefMut<Target = Admission>>(
     let admitted = inbox.len() - others;
     replica.cx.settings.has_risen |= has_risen();
 
+    replica.cx.pacing.on_machine_load(machine);
     replica.handle_suspended(suspended_us);
     let alarm_us = replica.advance(now, store);
 
@@ -70,6 +75,7 @@ pub fn take_turn<A: DerefMut<Target = Admission>>(
     TurnEnd {
         wake_us: if has_more { now.monotonic_us } else { alarm_us },
         batching_delay_us: replica.cx.pacing.batching_delay_us(),
+        has_batches: replica.cx.pacing.has_batches(),
         awaits_store: replica.awaits_store(),
         admitted,
     }

@@ -2,7 +2,7 @@
 //!
 //! - [`measurements`] derives the timers from round trips and sync times.
 //! - [`distances`] finds the shards that are too far away for those.
-//! - [`pacing`] decides how long work waits for a batch, unless an experiment gives a [`fixed_pace`].
+//! - [`pacing`] decides how long work waits for a batch, by the [`machine_load`] among other things, unless an experiment gives a [`fixed_pace`].
 //! - [`shard_clock`] keeps the time by which keys expire, through failovers and restarts.
 //! - [`clock_skew`] notices a wall clock that disagrees with its peers'.
 //! - [`traces`] records where requests wait.
@@ -10,6 +10,7 @@
 pub(crate) mod clock_skew;
 pub(crate) mod distances;
 pub(crate) mod fixed_pace;
+pub(crate) mod machine_load;
 pub(crate) mod measurements;
 pub(crate) mod pacing;
 pub(crate) mod shard_clock;

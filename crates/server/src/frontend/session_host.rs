@@ -51,10 +51,9 @@ impl SessionHost {
     fn wants_witnesses(&self, config: &Config) -> bool {
         static CORES: LazyLock<usize> =
             LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
-        let neighbours = config.nodes().filter(|(_, node)| node.peer.host == self.membership.own().peer.host);
         self.stats.leads.load(Relaxed)
             && config.replicas() > 1
-            && neighbours.count() <= config.replicas().max(*CORES)
+            && self.membership.nodes_on_host(config) <= config.replicas().max(*CORES)
     }
 
     /// The session for a connection that has come in at `local`.

@@ -4,7 +4,7 @@
 //! one factor. Timers and message delays stay as they are, so queues are as long in time as those of a real cluster.
 
 use skein_data::{ShardId, SlotMap};
-use skein_protocol::{Limits, Settings};
+use skein_protocol::{Limits, MachineLoad, Settings};
 
 use crate::rng::Rng;
 use crate::world::{Conditions, Cpu, World};
@@ -19,6 +19,8 @@ pub(super) const LATENCY_US: u64 = 50 * MS;
 /// A run that has this many events is in a livelock.
 const MAX_EVENTS: u64 = 200_000_000;
 
+const BUSY_MACHINE: MachineLoad = MachineLoad { cores: 32, nodes: 24, busy_percent: 70, own_percent: 100 };
+
 /// A kind of load run. Each has seeds of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Family {
@@ -32,16 +34,19 @@ pub enum Family {
     Crowd,
     /// Scripts that read and then overwrite two of a few accounts, and an outage or an overload.
     Scripts,
+    /// The seeds of [`Transfers`](Self::Transfers) on a busy machine, where all nodes wait for batches.
+    BusyMachine,
 }
 
 impl Family {
     /// Each with its name on the command line.
-    pub const NAMED: [(&str, Self); 5] = [
+    pub const NAMED: [(&str, Self); 6] = [
         ("transfers", Self::Transfers),
         ("large", Self::Large),
         ("hot-key", Self::HotKey),
         ("crowd", Self::Crowd),
         ("scripts", Self::Scripts),
+        ("busy-machine", Self::BusyMachine),
     ];
 }
 
@@ -56,6 +61,7 @@ pub(super) struct Scenario {
     pub workload: Workload,
     pub fault: LoadFault,
     pub fault_us: u64,
+    pub machine: Option<MachineLoad>,
 }
 
 #[derive(Clone, Debug)]
@@ -137,6 +143,9 @@ impl Scenario {
             (Family::HotKey, _) => Self::hot_key(seed),
             (Family::Crowd, _) => Self::crowd(seed),
             (Family::Scripts, _) => Self::scripts(seed),
+            (Family::BusyMachine, _) => {
+                Self { machine: Some(BUSY_MACHINE), ..Self::draw(Family::Transfers, seed, rng) }
+            }
         }
     }
 
@@ -163,6 +172,7 @@ impl Scenario {
             workload,
             fault: LoadFault::ShardDown(1),
             fault_us: SECOND,
+            machine: None,
         }
     }
 
@@ -270,6 +280,7 @@ impl Scenario {
             workload,
             fault,
             fault_us,
+            machine: None,
         }
     }
 
@@ -297,6 +308,8 @@ impl Scenario {
             disk_us: MS,
             give_back_percent: 100,
             sparse_percent: 100,
+            lateness_us: self.machine.map(|_| 0),
+            machine: self.machine.unwrap_or_default(),
             ..Conditions::exact(DELAY_US)
         };
         let mut world = World::new(settings, conditions, 10_000 * SECOND, seed);

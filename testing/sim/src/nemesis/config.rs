@@ -135,6 +135,7 @@ pub(super) fn conditions(tick_us: u64, rng: &mut Rng) -> Conditions {
         sparse_percent: rng.pick(&[0, 50]),
         are_clients_impatient: rng.percent(25),
         lateness_us: rng.percent(50).then_some(0),
+        machine: Default::default(),
     }
 }
 

@@ -1,5 +1,7 @@
 //! The background behaviour of the network, the disks and the processors, apart from any injected fault.
 
+use skein_protocol::MachineLoad;
+
 use super::Cpu;
 use crate::rng::Rng;
 
@@ -9,6 +11,8 @@ pub struct Conditions {
     pub(crate) cpu: Cpu,
     /// How late the hosts say that their timers fire, if they do. That only lengthens the rests between rounds.
     pub(crate) lateness_us: Option<u64>,
+    /// How busy the hosts say that their machines are. Those that report any cores also wait out their batching delays.
+    pub(crate) machine: MachineLoad,
     /// The least that a message takes.
     pub(crate) delay_us: u64,
     /// The most that an ordinary message takes beyond that.
@@ -98,6 +102,11 @@ impl Conditions {
     /// The same, with hosts that report timers this late.
     pub fn with_lateness(self, lateness_us: u64) -> Self {
         Self { lateness_us: Some(lateness_us), ..self }
+    }
+
+    /// The same, with hosts that report this load.
+    pub fn with_machine_load(self, machine: MachineLoad) -> Self {
+        Self { machine, ..self }
     }
 
     /// The same, with clients that have been seen to time out.

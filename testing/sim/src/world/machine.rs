@@ -28,6 +28,8 @@ pub(crate) struct Machine {
     pub(super) runtime: Option<Runtime>,
     /// When its event loop last finished a turn, and when its replica last recovered.
     pub last_turn_us: u64,
+    /// When its batching delay is over.
+    pub rested_us: u64,
     pub last_recovered_us: u64,
     /// When its process last ended by itself.
     pub last_exit_us: u64,

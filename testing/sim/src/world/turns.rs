@@ -140,6 +140,11 @@ impl World {
         refused.is_empty()
     }
 
+    /// The batching delay with which the node's last turn has ended.
+    pub fn batching_delay_us(&self, node: NodeId) -> u64 {
+        self.machine(node).rested_us.saturating_sub(self.machine(node).last_turn_us)
+    }
+
     pub(super) fn set_alarm(&mut self, node: NodeId, at_us: u64) {
         let (at_us, now_us) = (at_us.max(self.now_us), self.now_us);
         let process = self.process(node);
@@ -167,6 +172,11 @@ impl World {
     }
 
     fn begin_turn(&mut self, node: NodeId) -> CheckResult {
+        let rested_us = self.machine(node).rested_us;
+        if self.conditions.machine.cores > 0 && self.now_us < rested_us {
+            self.set_alarm(node, rested_us);
+            return Ok(());
+        }
         let lateness_us = match self.noise.as_mut().map(|noise| noise.machine(node).wake_loop(self.now_us)) {
             Some(Ok(late_us)) => Some(late_us),
             Some(Err(wakes_us)) => {
@@ -190,7 +200,7 @@ impl World {
         self.meter.most_unread = self.process(node).inputs.len().max(self.meter.most_unread);
         let (now_us, true_wall_us) = (self.now_us, self.true_wall_us());
         let is_full = self.now_us < self.machine(node).full_until_us;
-        let cold_percent = self.conditions.miss_percent;
+        let (cold_percent, machine) = (self.conditions.miss_percent, self.conditions.machine);
         let small_margin_bytes = self.machine(node).small_margin_bytes;
         let (has_real_storage, process) = (self.has_real_storage(), self.process(node));
         let mut replica = process.replica.borrow_mut();
@@ -203,7 +213,7 @@ impl World {
         }
         replica.set_disk_full(is_full);
         small_margin_bytes.into_iter().for_each(|bytes| replica.set_small_margin(bytes));
-        let readings = Readings { now, suspended_us: 0, applied: None };
+        let readings = Readings { now, suspended_us: 0, applied: None, machine };
         let store = ColdStore::new(&process.store.data, cold_percent, now_us);
         let end = take_turn(&mut replica, || process.admission.borrow_mut(), || false, readings, &store);
         drop(replica);
@@ -213,6 +223,7 @@ impl World {
     /// The replica has done the work of a turn. Its effects come when that has taken its time.
     pub(super) fn finish_work(&mut self, node: NodeId, end: TurnEnd) -> CheckResult {
         self.machine_mut(node).last_turn_us = self.now_us;
+        self.machine_mut(node).rested_us = self.now_us + end.batching_delay_us;
         let (cpu, process) = (self.conditions.cpu, self.process(node));
         let (mut work, earlier_steps, began_us) = process.work.take().expect("only work that has begun ends");
         let mut replica = process.replica.borrow_mut();

@@ -121,3 +121,8 @@ fn a_shard_that_has_slowed_is_sent_less() -> TestResult {
     println!("most open {most_open}");
     ensure(most_open <= 2 * settings(3).limits.least_window, most_open)
 }
+
+#[test]
+fn busy_leaders_on_a_busy_machine_recover_from_a_pause_and_from_an_overload() -> TestResult {
+    [2, 3].into_iter().try_for_each(|seed| play(Family::BusyMachine, seed))
+}

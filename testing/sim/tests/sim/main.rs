@@ -6,6 +6,7 @@ mod backlogs;
 mod batches;
 mod blocking;
 mod borrowing;
+mod busy_machines;
 mod cached_rows;
 mod carriers;
 mod changes;

@@ -180,14 +180,14 @@ impl World {
 
     /// Lets the replica work, on a thread, because it may have to wait for its store.
     pub(super) fn advance_on_thread(&mut self, node: NodeId, now: Now) {
-        let admission = self.process(node).admission.clone();
+        let (admission, machine) = (self.process(node).admission.clone(), self.conditions.machine);
         let (replica, runtime) = (self.process(node).replica.clone(), self.runtime(node));
         let (host, disk) = (runtime.host.clone(), runtime.opened().disk.clone());
         let applied = disk.borrow().applied();
         runtime.opened().awaited = Some(applied);
         self.spawn(node, move || {
             let mut replica = replica.borrow_mut();
-            let readings = Readings { now, suspended_us: 0, applied: Some(applied) };
+            let readings = Readings { now, suspended_us: 0, applied: Some(applied), machine };
             let end =
                 take_turn(&mut replica, || admission.borrow_mut(), || false, readings, &*disk.borrow_mut());
             *host.status.lock() = Some(replica.status());
