@@ -25,12 +25,12 @@ pub struct Save {
 impl Save {
     /// A save on which no message depends.
     pub fn new(hard: HardState, base: Position, after: Position, blocks: Vec<Block>, reset: bool) -> Self {
-        Self { hard, base, after, blocks, reset, receipt: Receipt { messages: Vec::new(), write_us: None } }
+        Self { hard, base, after, blocks, reset, receipt: Receipt::of(Vec::new()) }
     }
 
     /// The same, with messages that must wait until it is durable.
     pub fn holding_back(self, messages: Vec<(NodeId, Message)>) -> Self {
-        Self { receipt: Receipt { messages, write_us: None }, ..self }
+        Self { receipt: Receipt::of(messages), ..self }
     }
 
     /// Declares that the change is durable.
@@ -46,9 +46,15 @@ pub struct Receipt {
     messages: Vec<(NodeId, Message)>,
     /// How long the writing itself took, without the waits of the threads that asked for it, if the host knows.
     pub write_us: Option<u64>,
+    /// The share of a virtual machine's time that has lately been withheld from it, if that is known.
+    pub stolen_permille: Option<u16>,
 }
 
 impl Receipt {
+    fn of(messages: Vec<(NodeId, Message)>) -> Self {
+        Self { messages, write_us: None, stolen_permille: None }
+    }
+
     /// Adds [`Receipt::write_us`].
     pub fn written_in(self, write_us: u64) -> Self {
         Self { write_us: Some(write_us), ..self }

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
 use skein_disk::{DiskState, Event, Host, STREAM_TIMEOUT, Stream, Transfer};
 use skein_protocol::{NodeId, Prepared, Refusal, Status, Ticket};
 use skein_trust::{Channel, Pass};
@@ -16,6 +17,7 @@ use crate::net::sending::Senders;
 use crate::replica_handle::{Mail, ReplicaHandle};
 use crate::shutdown::Shutdown;
 use crate::stats::Stats;
+use crate::steal_meter::StealMeter;
 
 pub(crate) struct DiskHost {
     pub connector: Arc<Connector>,
@@ -25,6 +27,22 @@ pub(crate) struct DiskHost {
     pub state: Arc<DiskState>,
     pub shutdown: Shutdown,
     pub senders: Senders,
+    /// None if the whole cluster is on this machine.
+    steal: Option<Mutex<StealMeter>>,
+}
+
+impl DiskHost {
+    pub fn new(
+        connector: Arc<Connector>,
+        replica: Arc<ReplicaHandle>,
+        frontends: Arc<Frontends>,
+        stats: Arc<Stats>,
+        shutdown: Shutdown,
+    ) -> Self {
+        let steal = (!connector.membership.config.one_machine).then(Mutex::default);
+        let (state, senders) = Default::default();
+        Self { connector, replica, frontends, stats, state, shutdown, senders, steal }
+    }
 }
 
 impl Host for DiskHost {
@@ -56,7 +74,10 @@ impl Host for DiskHost {
         self.stats.leads.load(Relaxed)
     }
 
-    fn post(&self, event: Event) {
+    fn post(&self, mut event: Event) {
+        if let (Event::Saved(receipt), Some(steal)) = (&mut event, &self.steal) {
+            receipt.stolen_permille = steal.lock().permille(clock::monotonic_us());
+        }
         self.replica.mailbox.post(Mail::Disk(event));
     }
 

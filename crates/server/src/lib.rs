@@ -49,6 +49,7 @@ mod security;
 mod settings;
 mod shutdown;
 mod stats;
+mod steal_meter;
 mod switches;
 mod time_note;
 mod witness_note;

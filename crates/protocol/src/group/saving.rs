@@ -163,6 +163,7 @@ impl Group {
         cx.pacing.on_written(receipt.write_us.unwrap_or(took_us));
         self.saving.slow_save_us = Some(took_us).filter(|&took_us| took_us > UNFIT.us(cx));
         let machines_us = took_us.saturating_sub(cx.pacing.own_wait_us()).max(receipt.write_us.unwrap_or(0));
+        let machines_us = self.leadership.weigh_save(machines_us, &receipt, cx);
         self.leadership.on_saved(machines_us, self.start().is_some(), cx);
         (self.saving.saved, self.saving.idle_since_us) = (self.saving.hard, cx.now_us);
         receipt.into_messages().for_each(|(to, message)| cx.send(to, message));

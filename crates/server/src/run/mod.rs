@@ -105,15 +105,8 @@ async fn serve(
         stats.clone(),
         shutdown.clone(),
     ));
-    let host = Arc::new(DiskHost {
-        connector: connector.clone(),
-        replica: Arc::new(ReplicaHandle::new(me.shard, mailbox.clone())),
-        frontends,
-        stats,
-        state: Arc::default(),
-        senders: Default::default(),
-        shutdown: shutdown.clone(),
-    });
+    let replica = Arc::new(ReplicaHandle::new(me.shard, mailbox.clone()));
+    let host = Arc::new(DiskHost::new(connector.clone(), replica, frontends, stats, shutdown.clone()));
 
     let is_checked = ports::try_check_not_running(&connector).await?;
     let Listeners { clients, peers, http } = Listeners::open(membership.own(), is_rolling)?;

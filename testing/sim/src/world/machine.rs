@@ -7,8 +7,8 @@ use std::rc::Rc;
 use skein_data::{MapStore, ShardId, SlotMap};
 use skein_env::sim::{Fill, Hang};
 use skein_protocol::{
-    Admission, Checkpoint, Command, Delivery, Effect, Generation, Index, Mark, NodeId, Now, Origin, Replica,
-    Replicas, Save, Settings,
+    Admission, Checkpoint, Command, Delivery, Effect, Generation, Index, Mark, NodeId, Now, Origin, Receipt,
+    Replica, Replicas, Save, Settings,
 };
 
 use super::cpu::Work;
@@ -63,6 +63,8 @@ pub(crate) struct Machine {
     pub(super) unflushed_percent: u64,
     /// Every save takes this much longer than the conditions say.
     pub(super) slowness_us: u64,
+    /// The steal that it reports. Its saves are then slow only by their waits for threads.
+    pub(super) stolen_permille: Option<u16>,
     pub(super) paused_until_us: u64,
     /// Until then its event loop stands still, although its process runs.
     pub(super) busy_until_us: u64,
@@ -383,6 +385,19 @@ impl World {
     /// Makes each of the node's saves take this much longer from now on.
     pub fn slow_down(&mut self, node: NodeId, by_us: u64) {
         self.machine_mut(node).slowness_us = by_us;
+    }
+
+    /// Has the node's machine report that its host withholds this share of its time.
+    pub fn report_steal(&mut self, node: NodeId, permille: u16) {
+        self.machine_mut(node).stolen_permille = Some(permille);
+    }
+
+    pub(super) fn add_steal(&mut self, node: NodeId, receipt: &mut Receipt) {
+        if let Some(noise) = &mut self.noise {
+            receipt.stolen_permille = Some(noise.machine(node).stolen_permille());
+        } else if let Some(permille) = self.machine(node).stolen_permille {
+            (receipt.stolen_permille, receipt.write_us) = (Some(permille), Some(0));
+        }
     }
 
     /// Makes the node's wall clock wrong by this much.

@@ -94,6 +94,10 @@ impl NoisyMachine {
         if self.stall_us.contains(&now_us) { self.stall_us.end } else { now_us }
     }
 
+    pub fn stolen_permille(&self) -> u16 {
+        (1e3 * self.steal) as u16
+    }
+
     fn wakes_us(&mut self, count: usize) -> u64 {
         let mut wake_us = || {
             let is_taken = self.rng.fraction() < self.steal;

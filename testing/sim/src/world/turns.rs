@@ -36,6 +36,9 @@ impl Process {
 
 impl World {
     pub(super) fn deliver_input(&mut self, node: NodeId, mut input: Input) -> CheckResult {
+        if let Input::Saved(receipt) = &mut input {
+            self.add_steal(node, receipt);
+        }
         let (machine, now_us) = (self.machine(node), self.now_us);
         let Some(process) = &machine.process else { return Ok(()) };
         let deaf_until_us = machine.paused_until_us.max(machine.busy_until_us);

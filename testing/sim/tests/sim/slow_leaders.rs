@@ -1,7 +1,7 @@
 //! A leader whose machine is steadily slow, though it never stalls.
 
 use skein_protocol::{NodeId, Settings};
-use skein_sim::world::Conditions;
+use skein_sim::world::{Conditions, World};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -10,12 +10,30 @@ const WRITES_PER_S: u64 = 100;
 /// Writes steadily for `for_s`. Once a second, `slowness_ms` says how slow each replica is to be, given the second and
 /// whether that replica leads. Returns each second in which leadership moved, and where to.
 fn moves(for_s: u64, slowness_ms: impl Fn(u64, u8, bool) -> u64) -> TestResult<Vec<(u64, u8)>> {
+    moves_if(for_s, |world, at_s, node, leads| {
+        world.slow_down(node, slowness_ms(at_s, node.replica, leads) * 1_000)
+    })
+}
+
+/// The same on virtual machines, for each of which `ms_and_steal` gives the threads' waits, and the steal in percent.
+fn moves_by_steal(
+    for_s: u64,
+    ms_and_steal: impl Fn(u64, u8, bool) -> (u64, u16),
+) -> TestResult<Vec<(u64, u8)>> {
+    moves_if(for_s, |world, at_s, node, leads| {
+        let (waits_ms, percent) = ms_and_steal(at_s, node.replica, leads);
+        world.slow_down(node, waits_ms * 1_000);
+        world.report_steal(node, percent * 10);
+    })
+}
+
+fn moves_if(for_s: u64, change: impl Fn(&mut World, u64, NodeId, bool)) -> TestResult<Vec<(u64, u8)>> {
     let usual = settings(1);
     let mut cluster = TestCluster::new(Settings { timing: usual.timing.avoiding_slow_leaders(), ..usual })?;
     let (mut leader, mut moves) = (node("s0a")?, Vec::new());
     for at_s in 0..for_s {
         for node in cluster.world.nodes() {
-            cluster.world.slow_down(node, slowness_ms(at_s, node.replica, node == leader) * 1_000);
+            change(&mut cluster.world, at_s, node, node == leader);
         }
         for _ in 0..WRITES_PER_S {
             cluster.ask("s0b", "set x0 a")?;
@@ -100,4 +118,48 @@ fn one_that_is_just_too_slow_gives_way_only_if_that_lasts() -> TestResult {
     let moves =
         moves(16, |at_s, replica, _| if replica == 0 && matches!(at_s, 4 | 8 | 12..) { 7 } else { 3 })?;
     ensure(matches!(moves[..], [(13..=14, _)]), moves)
+}
+
+#[test]
+fn the_lead_leaves_a_machine_whose_host_withholds_its_time_for_the_calmest() -> TestResult {
+    let moves = moves_by_steal(12, |at_s, replica, leads| {
+        let percent = match (at_s, replica) {
+            (3..6, 0) | (9.., 2) => 35,
+            (_, 1) => 12,
+            _ => 2,
+        };
+        (if leads { 3 } else { 0 }, percent)
+    })?;
+    ensure(moves == [(3, 2), (9, 0)], moves)
+}
+
+#[test]
+fn one_whose_threads_wait_behind_its_own_traffic_stays_if_its_host_withholds_little() -> TestResult {
+    let moves = moves_by_steal(10, |_, _, leads| if leads { (3, 5) } else { (0, 1) })?;
+    ensure(moves.is_empty(), moves)
+}
+
+#[test]
+fn one_that_another_program_starves_gives_way_although_its_host_withholds_nothing() -> TestResult {
+    let moves = moves_by_steal(5, |_, replica, _| (if replica == 0 { 10 } else { 0 }, 0))?;
+    ensure(matches!(moves[..], [(0, _)]), moves)
+}
+
+#[test]
+fn one_stall_of_its_host_does_not_move_the_lead() -> TestResult {
+    let usual = settings(1);
+    let mut cluster = TestCluster::new(Settings { timing: usual.timing.avoiding_slow_leaders(), ..usual })?;
+    let leader = node("s0a")?;
+    for at in 0..3 * WRITES_PER_S {
+        // A stall of 60 ms fills a quarter of one reading.
+        for node in cluster.world.nodes() {
+            cluster
+                .world
+                .report_steal(node, if node == leader && (100..125).contains(&at) { 240 } else { 0 });
+        }
+        cluster.ask("s0b", "set x0 a")?;
+        cluster.run(1_000 * DELAY_US / WRITES_PER_S)?;
+        ensure(cluster.world.leader(0) == Some(leader), at)?;
+    }
+    Ok(())
 }

@@ -2,7 +2,7 @@
 //!
 //! A machine that suffers CPU steal never stalls. It is a little late at every wake-up, and a request needs a dozen
 //! wake-ups at its leader. The duration of a save reveals this: it includes three wake-ups as well as the disk, every
-//! replica saves the same rounds, and measuring it costs nothing.
+//! replica saves the same rounds, and measuring it costs nothing. Where the host reports the [steal](super::steal) itself, that counts too.
 //!
 //! What a save waits for the event loop's [own work and naps](crate::time::pacing::Pacing::own_wait_us) does not count, since any
 //! successor would have those too.
