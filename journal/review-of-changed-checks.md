@@ -123,3 +123,14 @@ Both fail with the mutant. The former does only because it finds no leader at on
 
 It leaves out one of the four new layouts, because [elections do go on there](bugs/five-replicas-elect-slowly-beside-a-hung-disk.md#elections-that-go-on): the round rose from 6 to 10 in five minutes.
 0.3.0 never checked that. The known issues list it, and the former test still demands commits in that layout.
+
+## Script batches, and filters in tables
+
+A model that had written none of these changes read each difference. It ran no mutant itself.
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `merged_scripts_do_not_stall_their_pipeline` | An `UNWATCH` parts its `SET`s from its `RENAME`s | As strict. The check demands a pipeline that lasts 4 s, and the former input is now one batch, which ends sooner. Its limits are the same. |
+| The memory of simulated stores | Tiny budgets join none and 1 MiB | Wider. Stores with no memory are rarer, but the new ones have no shared filters either. |
+| `a_history_that_outgrows_memory_shows_in_the_report` | It bounds the memory, and no longer expects more reads of a full store | The former assertion described the fault that was cured. It is no fault test. |
+| The model of compactions | It allows 2.9 writes of each byte at 33 GB, where it allowed 2.6 at 30, and 3.8 for 3.0 at 100 GB | **Looser, on purpose:** that is the price of fewer runs, whose bound it tightens. |
