@@ -111,7 +111,7 @@ fn overlap_holes(
     let mut between = vec![any_write(&mut rng), any_write(&mut rng)];
     let flushes = rng.percent(20);
     if flushes {
-        between = vec![(Key::all(), Op::Flush)];
+        between = nemesis.workload.flushall();
     }
     let must_heal = rng.percent(70);
     let last = if must_heal { (key("w0"), Op::Append(later.clone().into())) } else { any_write(&mut rng) };

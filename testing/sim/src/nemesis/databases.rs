@@ -25,6 +25,12 @@ impl Workload {
         self.twins = numbered.map(|database| self.twin_in(database, &world.settings)).collect();
     }
 
+    /// The steps of a `FLUSHALL`. A client's has one for each numbered database, as soon as those can be written.
+    pub(crate) fn flushall(&self) -> Vec<(Key, Op)> {
+        let numbered = Database::numbered().filter(|_| !self.twins.is_empty());
+        numbered.map(|it| (it.all_keys(), Op::FlushDatabase)).chain([(Key::all(), Op::Flush)]).collect()
+    }
+
     /// A request of this kind that touches `home`, if the workload does and the request is for database 0.
     pub(super) fn request(&self, kind: Kind, home: ShardId, world: &World, rng: &mut Rng) -> Transaction {
         if self.twins.is_empty() {
@@ -48,10 +54,7 @@ impl Workload {
         }
         let is_flushall = rng.percent(25);
         let steps = request.steps.into_iter().flat_map(|Step { key, op, .. }| match op {
-            Op::Flush if is_flushall => {
-                let numbered = Database::numbered().map(|it| (it.all_keys(), Op::FlushDatabase));
-                numbered.chain([(Key::all(), op)]).collect()
-            }
+            Op::Flush if is_flushall => self.flushall(),
             Op::Flush => vec![(key, Op::FlushDatabase)],
             op => vec![(key, op)],
         });
