@@ -115,3 +115,23 @@ The p99 of a slice follows the generators' hosts, and cannot tell these variants
 
 **My wrong guesses.** I suspected the hand-overs between a node's threads, its background threads, its naps, and the witnesses' patience. A thread waits about 0.1 ms for a core, and the log writer uses 0.06 of one.
 Seconds with a flush had a p99 of 45 to 50, and others 41 to 43. Second reads were 0.08% of all. None of them is worth a change, so the node and the client stay as they were.
+
+## Servers of three cores
+
+If the quota is the cause, one more core should end it. This is a plain build of 490b3063, which has [carriers](carriers.md) but no compiler's profile. **It is not the two-core configuration of the other runs.**
+
+From here on, each cluster first got 2 s of bookings to open its links, and each run of 60 s rested for 6 s after loading its 40 million riders. No server was left out.
+The generators had two cores, and before each run `--generators` chose the 26 of 36 with the least steal in the last 15 s. These are all the runs, in order. Every booking was answered, and every audit was clean.
+
+| Run | Offered | Committed a second | Median | p99 | Changes of leader | Held |
+| --- | --- | --- | --- | --- | --- | --- |
+| The relay with work, 4 s | 157,000 | | 13.0 | 58 | | |
+| 60 s | 157,000 | 150,708 | 13.1 | **41.2** | 55 | **Yes** |
+| 60 s; the busiest leader is killed, and its successor later paused | 157,000 | 150,829 | 14.9 | 85 | 56 | No |
+| 60 s | 157,000 | 150,822 | 13.7 | **43.7** | 58 | **Yes** |
+| 24 s, with 2 million riders and 30 generators | 210,000 | 201,668 | 15.1 | 52.4 | 26 | No |
+| The relay with work, 3 s | 157,000 | | 12.9 | 151 | | |
+
+- **Skein's median is now the relay's.** The busiest leader used 1.7 cores, and its shard's median was 16 to 17.
+- **The run with faults missed before its first fault.** All three machines of another shard lost over a core to their hosts, and so nearly did two generators. Those had 86% of the slowest 1%.
+- The shard committed again 136 ms after the kill, and 166 after the pause. The affected bookings had a p99 of 235 and 225, and the bystanders of 63 and 46. So the rate holds there only without faults, as far as was shown.
