@@ -129,6 +129,7 @@ The `Status:` line under each title says whether the entry still applies.
 - [From the parser to the log](flat-path.md)
 - [A part as one flat buffer](flat-parts.md)
 - [How many threads serve clients](shared-frontend-threads.md)
+- [Fewer hand-overs between threads, and what else did not make a turn cheaper](cheaper-turns.md)
 - [Several doors, and clients with many connections](doors.md)
 - [Bursts on the busiest shard, and the core that takes the interrupts](interrupts.md)
 - [Packets, wake-ups and syncs](packets.md)

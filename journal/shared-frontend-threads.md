@@ -1,6 +1,6 @@
 # How many threads serve clients
 
-Status: current. Frontends now [start on the event loop's thread](cheap-rounds.md).
+Status: current. Frontends now [start on the event loop's thread](cheap-rounds.md), and [leave it later](cheaper-turns.md).
 
 **Problem.** A node had two frontends, each with a thread. At 200,000 scripts or 120,000 stock bookings a second on 8 shards, the busiest leader
 would need 1.5 to 1.8 cores for them (calculated), so two are too few. Yet each thread has a price: a turn costs about 24 µs however little it does, for the sleep, the
