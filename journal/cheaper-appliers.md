@@ -14,6 +14,7 @@ general executor, and took a lock and a few cache misses for every lookup and ev
 | Followers take the leader's sums, and read nothing ([patch](patches/followers-take-sums.patch)) | 13 of 34, and 10 on another machine | Rejected. Each replica is to certify, and a leader's damaged value would replace its followers' sound ones. It needs a new format, costs the leaders' loops 2 to 6%, and leaves a new leader's caches cold. |
 | **Runs of plain parts** | **9.0 of 27.6** | Chosen |
 | **The leader's applier takes its own loop's verdict** | **0.9** | Chosen. It reads only the counters. |
+| **A follower's applier wakes for 768 deliveries, not 192** | **1.1; 1.1; 0.8**, at 90,000 a second | Chosen, and not in the figures below. It still wakes every 32 ms, and at once for an election. A leader's would save 0.4, and keep more in its overlay. |
 | The leader's loop hands over its writes | At most 1.5 more (estimate) | Not built. The overlay keeps them, so the loop would copy six records, and the busiest loop caps the cluster. |
 | A follower's parts stay in their block, and are not copied ([patch](patches/parts-in-their-blocks.patch)) | None: its loops took 14.9 and 14.7 with the copy, and 14.3 to 15.2 without | Rejected |
 | Huge pages | None in the loop below | Rejected again |

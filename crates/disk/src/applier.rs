@@ -24,8 +24,10 @@ use crate::store::{PREFETCHED_KEYS, PREFETCHED_PARTS, Store};
 /// batch wakes it early, and so does a replica that is waiting for it.
 const BATCHING_DELAY: Duration = Duration::from_millis(32);
 
-/// More would save no time, and the leader keeps their writes in memory meanwhile.
-pub(super) const FULL_BATCH: usize = 192;
+/// How many deliveries that is. Each batch begins with cold caches, but a leader keeps their writes in its overlay meanwhile.
+pub(super) fn full_batch(leads: bool) -> usize {
+    if leads { 192 } else { 768 }
+}
 
 /// The lines that a run of more plain parts reads would have left the processor's cache before it writes them.
 const MAX_RUN: usize = 32;

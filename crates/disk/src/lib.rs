@@ -200,7 +200,7 @@ impl Disk {
     fn apply(&mut self, index: Index, deliveries: Vec<Delivery>, stretch: Option<Box<Stretch>>) {
         self.gathered += deliveries.len();
         self.give(Job::Apply(index, deliveries, stretch));
-        if self.gathered >= applier::FULL_BATCH {
+        if self.gathered >= applier::full_batch(self.store.node.leads()) {
             self.wake_applier();
         }
     }
