@@ -16,10 +16,10 @@ A [batch](pipelined-blocks.md) already gives each member its own verdict and tok
 1. **Each member is run by the code that runs it alone,** on a source that shows the writes of the members before it. Those writes are replayed only when a key is looked up, so a write that nobody reads needs no fetch.
 2. **One fetch serves all members.** It is an ordinary stale transaction. It also brings again whatever the node had only from its own store, since one old record would end the batch.
 3. **Shards check each member as they would a script alone.** A stale member ends the batch, by the rule that was there for any member without a final answer. If it is the first, its records go to the next run.
-4. **A batch has at most one decider,** which runs all of it again. It ends before a member that needs another.
+4. **A batch has at most one decider,** which runs all of it again. If it needs several, it has [shares](#shares), or else ends before the member that needs a second.
 5. **A batch is only a shortcut.** It ends before a member that is slow, lists keys, counts subscribers, flushes, or reads a second shard's clock. That member then runs alone, and batches back off if this recurs.
 
-So no answer depends on anything that the delegate assumes, and failovers, withdrawals and moves need no new argument. Level 4 is needed only for the layout of positions.
+So no answer depends on anything that the delegate assumes, and failovers, withdrawals and moves need no new argument. Level 4 is needed for the layout of positions, and for shares.
 
 ### Where it differs from the proposal
 
@@ -36,6 +36,32 @@ A wallet's shard declines sale 7, and the train's shard has meanwhile given sale
 
 Once a connection has seen a decline, its fetch also reads the keys of requirements. A member that is going to be declined gets a `Fail` step on the other shards that it writes, so they keep none of its writes.
 A rejection outranks a failure, so its answer is the one that it would have alone. It also expects the wallet's value, and is stale if that has changed.
+
+## Shares
+
+With that much, one connection was fast, and so were many on one train. But four that sold on the same five trains got 280 sales a second together, no more than before. Each batch ended at its first member on a second hot shard.
+Several processes with uneven traffic are the usual case, so that would not do.
+
+| Option | Why, or why not |
+| --- | --- |
+| Let a batch [wait in line](contended-scripts.md), and fetch in its turn | It needs no change to the protocol. But batches would have to agree on one key's line, and any sale that travels alone would still spoil them. |
+| Lend keys to one decider, as for two legs | One leader would run every script, and be sent every train's records. |
+| **Each shard runs its own members again, logs the new steps, and votes** | Chosen. The members are independent, so no shard needs another's data. |
+
+A member belongs to one shard's **share**. It takes its new steps only if those on all other shards stay the same, and its own use the same keys. The vote waits until the new steps have committed, so every successor repeats it.
+[`refreshing.rs`](../crates/protocol/src/delivery/refreshing.rs) has the rules.
+
+The price is that hot keys are held for about four message delays, where a decider holds them for none. So a batch needs 32 members for this, and a connection uses it only after it has met rivals.
+
+These are message delays in the simulator until 4,000 pipelined sales were answered. It counts no CPU time.
+
+| Connections | Trains | With one decider | With shares |
+| --- | --- | --- | --- |
+| 4 | 5 | 6,108 | 104 |
+| 8 | 5 | 4,264 | 69 |
+| 4 | 100 | 1,571 | 102 |
+| 4 | 10,000, a few far busier | 1,804 | 102 |
+| 8 | The same | 1,889 | 100 |
 
 ## Pops and commands about the node
 

@@ -1,12 +1,12 @@
 //! What follows a run of a [batch with scripts](super::members).
 //!
-//! One fetch serves all members. They then go to their shards as a batch of runs, with at most one decider, which runs them all again. A
-//! batch is only a shortcut: whatever it cannot do, it leaves unanswered, and the first such member then runs alone. So it never waits in line.
+//! One fetch serves all members. They then go to their shards as a batch of runs, with one decider that runs them all again, or else with
+//! [shares](super::shares). A batch is only a shortcut: whatever it cannot do, it leaves unanswered, and the first such member then runs alone. So it never waits in line.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skein_data::script::{RunKind, ScriptRun, decisive_keys, is_ending, seen_keys};
+use skein_data::script::{BatchRerun, RunKind, ScriptRun, decisive_keys, is_ending, seen_keys};
 use skein_data::{Answer, Key, Op, ShardId, SlotMap, Step, Transaction, Write};
 
 use super::members::{count, read_for};
@@ -35,13 +35,15 @@ impl Execution {
         host: &dyn ScriptHost,
     ) -> Next {
         let (slots, ran) = (host.slot_map(), count(&run.steps));
-        let hot_shard = self.keep_to_one_hot_shard(&mut run, slots);
+        let mut owners = self.owners(&run, slots);
+        let hot_shard = owners.is_empty().then(|| self.keep_to_one_hot_shard(&mut run, slots)).flatten();
         // The last few members must not hold up the others for a further round.
         if let Some(guesser) = run.first_guess(unknown_keys).map(|at| run.steps[at].member())
             && self.runs > 1
             && 2 * guesser >= count(&run.steps)
         {
             keep_members(&mut run, guesser);
+            owners = self.owners(&run, slots);
         }
         if run.steps.is_empty()
             || self.runs > MAX_RUNS
@@ -56,7 +58,7 @@ impl Execution {
         let is_for_leader = run.writes() && run.has_one_shard(slots);
         self.has_advanced = has_guessed || !requirements.is_empty();
         let mut for_decider = None;
-        if requirements.is_empty() && !is_for_leader {
+        if owners.is_empty() && (requirements.is_empty() && !is_for_leader) {
             for_decider = self.for_decider_of_batch(&mut run, has_guessed, unknown_keys, host);
         }
         if self.has_advanced && for_decider.is_none() && !(is_for_leader && self.runs == 1) {
@@ -64,17 +66,28 @@ impl Execution {
             return fetch.map_or_else(no_answers, |fetch| self.commit(fetch.into(), host));
         }
         self.members_sent = count(&run.steps);
-        if has_guessed || hot_shard.is_some() || self.members_sent < ran {
+        let shares = self.shares(&mut run, owners, host);
+        if has_guessed || hot_shard.is_some() || !shares.is_empty() || self.members_sent < ran {
             self.read_cache.last_writes = None;
         }
         let program = (is_for_leader || for_decider.is_some()).then(|| match self.members_sent {
             all if all == count(&self.program.steps) => self.program.clone(),
             some => Arc::new(self.program.first_members(some)),
         });
-        let batch_decider = hot_shard.or_else(|| seen_keys(&run.steps).next().map(|key| slots.shard_of(key)));
+        let decider = hot_shard.or_else(|| seen_keys(&run.steps).next().map(|key| slots.shard_of(key)));
+        let batch = if shares.is_empty() {
+            decider.map(BatchRerun::Decider)
+        } else {
+            Some(BatchRerun::Shares(shares))
+        };
         let kind = if self.runs == 1 { RunKind::First } else { RunKind::Repeated };
-        let script_run = Some(ScriptRun { kind, for_decider, batch_decider, ..ScriptRun::default() });
+        let script_run = Some(ScriptRun { kind, for_decider, batch: batch.map(Box::new), turn: None });
         self.commit(Attempt { transaction: self.transaction(run), program, script_run, lapse_us: None }, host)
+    }
+
+    /// Whether a batch with these answers seems to have met changes by other clients.
+    pub(crate) fn has_met_rivals(&self, answers: &[Answer]) -> bool {
+        self.conflicts > 0 || answers.len() < self.members_sent as usize
     }
 
     /// The records as a batch with these answers has left them, if it has gone as its last run expected.

@@ -62,7 +62,7 @@ impl Contention {
     }
 
     /// What the last run has used of `keys`, unless one was unknown or they have more than `most_bytes`.
-    fn records_of(
+    pub(super) fn records_of(
         &self,
         keys: BTreeSet<&Key>,
         most_bytes: u64,

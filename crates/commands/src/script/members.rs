@@ -28,7 +28,7 @@ const MAX_BYTES: usize = MAX_OUTPUT_BYTES / 4;
 /// No client sees this, for the rejection outranks it.
 const BOUND_TO_BE_DECLINED: &str = "ERR a requirement of this block is not met";
 
-/// How many members these steps of a whole batch have.
+/// One more than the index of the last member.
 pub(super) fn count(steps: &[Step]) -> u32 {
     steps.last().map_or(0, |last| last.member() + 1)
 }
@@ -47,7 +47,9 @@ pub(super) fn run(
     let (earlier, mut added) = (Earlier::new(source, unix_us / 1_000), AddedEntries::default());
     let (mut whole, mut one_clock) = (Run::default(), OneClock::for_pipeline(source.slots()));
     let (most_work, mut bytes) = (*work + room * limits.steps(), 0);
-    for (index, mut member) in (0..).zip(program.members()) {
+    // A shard's share has only some of the indexes.
+    let indexes = Step::by_member(&program.steps).map(|steps| steps[0].member());
+    for (index, mut member) in indexes.zip(program.members()) {
         let mut has_missed = false;
         if member.scripts().next().is_some() {
             let own = run::run((&member, visible_shard), &earlier, (unix_us, clock), limits, work);

@@ -389,7 +389,11 @@ impl Pipeline {
                 self.answer_first(answer, output);
             }
             Ok(answer @ Answer::Batch(answers)) => {
-                self.window.on_batch_answered(answers.len(), answer.size_bytes());
+                self.window.on_batch_answered(
+                    answers.len(),
+                    answer.size_bytes(),
+                    self.script_batches.is_running,
+                );
                 self.script_batches.on_answered(answers.len());
                 self.answer_batch(answers, withdrawn, output);
             }

@@ -107,6 +107,8 @@ pub(super) struct Scripts {
     pub legacy: Legacy,
     /// A member of the last batch was declined.
     expects_declines: bool,
+    /// For how many more batches it expects the rivals that one has met. No answer shows whether leaders have had to run it again.
+    rivals_for: u8,
 }
 
 /// What a script needs next.
@@ -135,7 +137,7 @@ impl Scripts {
         let mut execution = Execution::new(program, node);
         execution.doubts_level = !is_known && level < Level::NEWEST;
         execution.visible_shard = visible_shard;
-        execution.expects_declines = self.expects_declines;
+        (execution.expects_declines, execution.expects_rivals) = (self.expects_declines, self.rivals_for > 0);
         if is_merged(&execution) {
             execution.inherit(std::mem::take(&mut self.legacy));
         }
@@ -293,6 +295,8 @@ impl Scripts {
             && !answers.is_empty()
         {
             self.expects_declines = answers.iter().any(is_decline);
+            self.rivals_for =
+                if execution.has_met_rivals(answers) { u8::MAX } else { self.rivals_for.saturating_sub(1) };
             self.legacy = execution.into_legacy_of_batch(answers);
         }
         answer

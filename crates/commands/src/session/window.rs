@@ -13,6 +13,9 @@ use crate::limits::{
     MAX_COMBINED_BYTES, MAX_MERGED_COMMANDS, MAX_WAITING_COMMANDS, MAX_WIDE_PIPELINES, MAX_WINDOW_UNITS,
 };
 
+/// A batch with scripts that ends early leaves the window no smaller.
+const LEAST_SCRIPTS: usize = 64;
+
 pub(super) struct Window {
     units: usize,
     /// The units in the running transaction.
@@ -72,9 +75,10 @@ impl Window {
     }
 
     /// If the batch has ended early, the next is likely to get about as far. If it got nowhere, its first unit runs alone.
-    pub fn on_batch_answered(&mut self, answered: usize, answer_bytes: usize) {
+    /// One that `has_scripts` may have ended for rivals, and the cure for those needs many members. It [backs off](ScriptBatches) instead.
+    pub fn on_batch_answered(&mut self, answered: usize, answer_bytes: usize, has_scripts: bool) {
         if answered < self.sent {
-            self.resize((4 * answered).clamp(1, self.units));
+            self.resize((4 * answered).max(if has_scripts { LEAST_SCRIPTS } else { 1 }).min(self.units));
         } else {
             self.on_answered(answer_bytes);
         }
@@ -101,7 +105,7 @@ const MAX_PAUSE_ROUNDS: u8 = 63;
 /// alone, and the next is likely to fare alike. So they back off exponentially.
 #[derive(Default)]
 pub(super) struct ScriptBatches {
-    is_running: bool,
+    pub is_running: bool,
     pause_rounds: u8,
     rounds_left: u8,
 }

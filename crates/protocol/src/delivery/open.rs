@@ -52,6 +52,8 @@ pub(super) enum Stage {
     MayDecide(Arc<Transaction>),
     /// That script was stale in its turn, and waits for the other shards' votes.
     DecideLast(Arc<Transaction>),
+    /// It is a batch, and its share of scripts has been [run again](super::refreshing). It takes no step until the log up to this index has committed.
+    Refreshed(Index),
     /// An earlier leader has [withdrawn](super::withdrawing) from it, and logged the vote.
     RepeatVote,
 }
@@ -62,7 +64,7 @@ impl Stage {
     pub fn script(&self) -> Option<&Arc<Transaction>> {
         match self {
             Self::Rerun(script) | Self::MayDecide(script) | Self::DecideLast(script) => Some(script),
-            Self::Vote | Self::Granted(..) | Self::RepeatVote => None,
+            Self::Vote | Self::Granted(..) | Self::Refreshed(_) | Self::RepeatVote => None,
         }
     }
 

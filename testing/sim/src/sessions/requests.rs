@@ -28,6 +28,8 @@ pub(super) enum Kind {
     ScriptWithToken,
     /// The same, but it reads only `k0`, which is hot, and only writes its other key.
     Sale,
+    /// A sale at any of the first four keys.
+    SpreadSale,
     /// A sale that is sent twice.
     RepeatedSale,
     /// A sale with a requirement that a [`Gate`](Self::Gate) makes true or false.
@@ -69,11 +71,16 @@ impl Kind {
     };
 
     /// Those whose scripts form batches.
-    pub const SELLING: [&[Self]; 5] = {
+    pub const SELLING: [&[Self]; 7] = {
         use Kind::*;
         [
             &[Sale],
             &[Sale, Sale, Sale, GatedSale, GatedSale, GatedSale, Gate],
+            &[SpreadSale],
+            &[
+                SpreadSale, SpreadSale, SpreadSale, SpreadSale, SpreadSale, SpreadSale, GatedSale, Gate,
+                Append, Read,
+            ],
             &[ScriptWithToken],
             &[Script, Append, Read, ScriptWithToken, BlockWithToken],
             &[
@@ -92,7 +99,7 @@ impl Kind {
     };
 
     fn is_sale(self) -> bool {
-        matches!(self, Self::Sale | Self::RepeatedSale | Self::GatedSale)
+        matches!(self, Self::Sale | Self::SpreadSale | Self::RepeatedSale | Self::GatedSale)
     }
 }
 
@@ -128,7 +135,7 @@ impl Request {
             kind => kind,
         };
         if kind.is_sale() {
-            keys[0] = 0;
+            keys[0] = if kind == SpreadSale { rng.index(4).min(keys[1]) } else { 0 };
         }
         keys.truncate(match kind {
             Padding | Gate => 0,
@@ -152,7 +159,8 @@ impl Request {
         let sale = |requirement| {
             let others = keys[1..].iter().map(|key| format!("redis.call('APPEND', 'k{key}', ARGV[1])"));
             let calls = format!(
-                "local length = redis.call('APPEND', 'k0', ARGV[1]) {requirement} {}",
+                "local length = redis.call('APPEND', 'k{}', ARGV[1]) {requirement} {}",
+                keys[0],
                 String::from_iter(others)
             );
             once(format!("EVAL \"{calls} return length\" 0 {number:0DIGITS$}\r\n"))
@@ -169,7 +177,7 @@ impl Request {
             SlowScript => script("for _ = 1, 3e5 do end", ""),
             FailingScript => script("", "error('on purpose')"),
             ScriptWithToken => once(script("", "")),
-            Sale => sale(""),
+            Sale | SpreadSale => sale(""),
             RepeatedSale => sale("").repeat(2),
             GatedSale => sale("redis.call('REQUIRE', 'gate', 'ABSENT', 'ELSE', 'closed')"),
             Gate => rng.pick(&["SET gate closed\r\n", "DEL gate\r\n"]).into(),

@@ -118,19 +118,26 @@ fn a_decider_lets_several_connections_sell_on_one_train() -> TestResult {
     Ok(())
 }
 
+/// They are too few for shares.
 #[test]
 fn sales_on_other_trains_share_a_round_with_those_on_a_hot_one() -> TestResult {
     let mut stage = Stage::new()?;
     let (client, rival) = (stage.connect("s0b")?, stage.connect("s2a")?);
-    for order in 0..1_000 {
-        stage.sell(client, &if order % 2 == 0 { "a".into() } else { format!("t{order}") }, "wallet:{b}");
-    }
-    for _ in 0..300 {
+    for _ in 0..600 {
+        if stage.seats(client).len() == stage.orders && stage.orders < 400 {
+            for order in stage.orders..stage.orders + 20 {
+                stage.sell(
+                    client,
+                    &if order % 2 == 0 { "a".into() } else { format!("t{order}") },
+                    "wallet:{b}",
+                );
+            }
+        }
         stage.sessions.send(rival, "INCR train:{a}\r\n");
         stage.run(LINK_MS)?;
     }
     let (answered, drawn) = (stage.seats(client).len(), stage.ask("INCRBY train:{a} 0")?);
-    ensure(answered == 1_000 && drawn == ":800", (answered, drawn))
+    ensure(answered == 400 && drawn == ":800", (answered, drawn))
 }
 
 #[test]
@@ -148,6 +155,88 @@ fn sales_keep_their_order_whenever_a_leader_dies() -> TestResult {
         stage.audit(&clients, sold)?;
         let left = stage.ask("INCRBY wallet:{b} 0")?;
         ensure(left == format!(":{}", 1_000_000 - sold) && sold > 500, (victim, delays, sold, left))?;
+    }
+    Ok(())
+}
+
+/// Has each client sell on the three trains in turn. Every tenth sale is declined.
+fn sell_on_three_trains(stage: &mut Stage, clients: &[Connection], each: usize) {
+    for order in 0..each {
+        let wallet = ["wallet:{b}", "wallet:{c}", "empty:{c}"][if order % 10 == 9 { 2 } else { order % 2 }];
+        clients.iter().for_each(|&client| stage.sell(client, ["a", "b", "c"][order % 3], wallet));
+    }
+}
+
+/// Checks that on each train each client's seats rise, and that each seat has gone to one of them. Returns how many those are.
+fn audit_three_trains(stage: &mut Stage, clients: &[Connection]) -> TestResult<usize> {
+    let mut sold = 0;
+    for (at, train) in ["a", "b", "c"].into_iter().enumerate() {
+        let own = |&client: &Connection| {
+            Vec::from_iter(stage.seats(client).into_iter().skip(at).step_by(3).filter(|&it| it > 0))
+        };
+        let seats = Vec::from_iter(clients.iter().map(own));
+        let (mut all, drawn) = (seats.concat(), stage.ask(&format!("INCRBY train:{{{train}}} 0"))?);
+        all.sort_unstable();
+        let is_right = seats.iter().all(|own| own.is_sorted()) && all == Vec::from_iter(1..=all.len());
+        ensure(is_right && drawn == format!(":{}", all.len()), (train, drawn, &seats))?;
+        sold += all.len();
+    }
+    Ok(sold)
+}
+
+/// With deciders alone it takes over 5,000 delays.
+#[test]
+fn shares_let_several_connections_sell_on_trains_of_several_shards() -> TestResult {
+    let mut stage = Stage::new()?;
+    let clients =
+        [stage.connect("s0b")?, stage.connect("s1a")?, stage.connect("s2a")?, stage.connect("s2b")?];
+    sell_on_three_trains(&mut stage, &clients, 1_000);
+    let (delays, sold) = (stage.delays_until_answered(&clients)?, audit_three_trains(&mut stage, &clients)?);
+    ensure(delays < 600 && sold == 3_600, (delays, sold))
+}
+
+/// The leader goes on talking to the other shards, while its successor may lack the new steps.
+#[test]
+fn new_steps_count_only_once_they_have_committed() -> TestResult {
+    for delays in 30..62 {
+        let mut stage = Stage::new()?;
+        let clients = [stage.connect("s0b")?, stage.connect("s1b")?, stage.connect("s1c")?];
+        sell_on_three_trains(&mut stage, &clients, 600);
+        stage.run(delays * LINK_MS)?;
+        for follower in ["s2b", "s2c"] {
+            stage.cluster.world.cut(node("s2a")?, node(follower)?, 2_000_000);
+            stage.cluster.world.cut(node(follower)?, node("s2a")?, 2_000_000);
+        }
+        stage.delays_until_answered(&clients)?;
+        stage.run(2_000)?;
+        let sold = audit_three_trains(&mut stage, &clients)?;
+        ensure(sold > 1_000, (delays, sold))?;
+    }
+    Ok(())
+}
+
+/// Each sale writes its seat to the other train's shard, or to its own.
+#[test]
+fn a_member_keeps_its_old_steps_if_the_new_ones_do_not_fit() -> TestResult {
+    for other_tags in [["b", "a"], ["a", "b"]] {
+        let mut stage = Stage::new()?;
+        let clients = [stage.connect("s0b")?, stage.connect("s1b")?];
+        for order in 0..240 {
+            let (train, other) = (["a", "b"][order / 2 % 2], other_tags[order / 2 % 2]);
+            let script = "local seat = redis.call('INCR', KEYS[1]) redis.call('SET', KEYS[2] .. ARGV[1], seat) return seat";
+            let sale = format!("EVAL \"{script}\" 2 train:{{{train}}} ticket:{{{other}}} {order}");
+            stage
+                .sessions
+                .send(clients[order % 2], &format!("MULTI\r\nONCE {order} SENT 1000\r\n{sale}\r\nEXEC\r\n"));
+            stage.orders += 1;
+        }
+        stage.delays_until_answered(&clients)?;
+        let seats = clients.map(|client| stage.seats(client));
+        let tickets = (0..240).map(|order| format!(" ticket:{{{}}}{order}", other_tags[order / 2 % 2]));
+        let told = (0..240).map(|order| seats[order % 2][order / 2].to_string());
+        let told = String::from_iter(told.map(|seat| format!(" ${} {seat}", seat.len())));
+        let found = stage.ask(&format!("MGET{}", String::from_iter(tickets)))?;
+        ensure(found == format!("*240{told}"), (found, told))?;
     }
     Ok(())
 }

@@ -1,0 +1,88 @@
+//! A batch of scripts whose members contend with other requests on several shards. No one shard can [decide](super::deciding) it.
+//!
+//! Each such shard is sent its **share**: the scripts of the members that depend on it. When the batch's turn comes, its leader runs those
+//! again, logs the new steps, and then votes as on any part.
+//!
+//! - A member is in one share at most, and takes its new steps only if those on all other shards stay the same. So whichever shards
+//!   refresh their parts, each member is still one whole run of its scripts.
+//! - It must also use the same keys in the same way, since the locks and a pipeline's spans rest on those.
+//! - Nothing is voted on or delivered before the new steps have committed. Until then a successor may have the old ones.
+//!
+//! The keys stay locked for that round of replication and for the votes. So this pays only for a batch with many members.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use skein_data::script::has_read_time;
+use skein_data::{Part, ShardId, Step, View};
+
+use super::flow::LOGGING_FACTOR;
+use super::scripts::{NoRerun, Rerunning};
+use super::{Entry, Env, Open, Scheduler, Stage};
+use crate::{Mark, PreparedPart, TxnId};
+
+/// Whether the scripts that have come with a part of `shard` are its share. A decider is not listed among its other parts.
+pub(super) fn is_share(part: &PreparedPart, shard: ShardId) -> bool {
+    part.is_batch() && part.others.iter().flat_map(|others| &others.parts).any(|(other, _)| *other == shard)
+}
+
+/// Takes the turn of a batch that has come with a share.
+pub(super) fn refresh(scheduler: &mut Scheduler, id: TxnId, store: &impl View, env: &mut Env) {
+    if scheduler.throttle.holds(id) {
+        return;
+    }
+    let Open { part, stage, .. } = &scheduler.open[&id];
+    let (old, program) = (part.clone(), stage.script().cloned().expect("a share has scripts"));
+    let others = old.others.as_ref().expect("a share comes with its steps on other shards");
+    let time = scheduler.present_window(id, env.cx).time();
+    let mut new = match scheduler.runner().rerun(&program, Rerunning::Last(time, &others.records), store, env)
+    {
+        Ok(parts) => parts,
+        Err(NoRerun::Throttled) => return scheduler.throttle.defer(id, None, false, env.cx),
+        Err(NoRerun::Impossible) => return scheduler.leave_to_vote(id),
+    };
+    let own = new.iter().position(|(shard, _)| *shard == env.cx.me.shard).map(|at| new.remove(at).1.steps);
+    let before = Vec::from_iter(others.parts.iter().map(|(shard, packed)| (*shard, packed.unpack())));
+    let steps = refreshed(&old.steps, &own.unwrap_or_default(), [&before, &new]);
+    let fresh =
+        (steps != old.steps).then(|| Arc::new(old.with_steps_of(Part { steps, token: None, ..**old })));
+    let fresh = fresh.filter(|fresh| {
+        scheduler.keys_to_take(id, fresh, env.cx).is_some_and(|keys| keys.is_empty())
+            && !env.group.is_log_full(env.cx)
+    });
+    scheduler.leave_to_vote(id);
+    let Some(fresh) = fresh else { return };
+    env.cx.mark(Mark::ScriptAmended);
+    let packed = fresh.packed_whole();
+    scheduler.throttle.charge(LOGGING_FACTOR * packed.len() as u64, env.cx);
+    let index = env.log(Entry::Amend(id, packed.clone()));
+    env.group.hurry();
+    scheduler.alarms.wake_on_commit(index, id);
+    let open = &mut scheduler.open[&id];
+    (open.part, open.proposed.part, open.stage) = (fresh, packed, Stage::Refreshed(index));
+}
+
+/// The `old` steps of a part, with the `new` ones of each member that fits. `others` are the share's parts for other shards, before and now.
+fn refreshed(old: &[Step], new: &[Step], others: [&[(ShardId, Part)]; 2]) -> Vec<Step> {
+    let new = BTreeMap::from_iter(Step::by_member(new).map(|steps| (steps[0].member(), steps)));
+    let [before, now] = others.map(|parts| {
+        let mut by_member = BTreeMap::<_, Vec<_>>::new();
+        for steps in parts.iter().flat_map(|(_, part)| Step::by_member(&part.steps)) {
+            by_member.entry(steps[0].member()).or_default().push(steps);
+        }
+        by_member
+    });
+    let members = Step::by_member(old).map(|old| {
+        let member = old[0].member();
+        let fits = |new: &&[Step]| before.get(&member) == now.get(&member) && use_alike(old, new);
+        new.get(&member).copied().filter(fits).unwrap_or(old)
+    });
+    members.flatten().cloned().collect()
+}
+
+/// Only a part that has read `TIME` from the start has come with a limit for that.
+fn use_alike(old: &[Step], new: &[Step]) -> bool {
+    let [old_uses, new_uses] =
+        [old, new].map(|steps| BTreeSet::from_iter(steps.iter().map(|step| (&step.key, step.op.writes()))));
+    old_uses == new_uses && has_read_time(old) == has_read_time(new)
+}
