@@ -51,7 +51,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering::Relaxed, Ordering::SeqCst};
 
-use skein_data::{Databases, Due, Space, Write};
+use skein_data::{Databases, Due, PlainRun, Space, Write};
 use skein_env::thread::{self, JoinHandle};
 use skein_env::time::Instant;
 use skein_format::{Checkpoint, Stored};
@@ -167,6 +167,16 @@ impl Writer {
             }
         }
         self.store.memtable.end_write();
+        self.store.dirty_bytes.store(self.dirty_bytes, Relaxed);
+    }
+
+    /// The same as one [`write`](Self::write) for each of the first `parts` of a run that has been replayed. A concurrent reader may see
+    /// the changes to different keys in any order.
+    pub fn write_run(&mut self, run: &PlainRun, parts: usize) {
+        if self.dirty_bytes == 0 {
+            self.dirty_since = Instant::now();
+        }
+        self.dirty_bytes += self.store.memtable.put_many(run, parts) as u64;
         self.store.dirty_bytes.store(self.dirty_bytes, Relaxed);
     }
 

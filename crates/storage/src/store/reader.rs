@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use skein_data::{Database, Databases, Key, Record, Space};
+use skein_data::{Database, Databases, Key, Record, Space, Wanted};
 use smallvec::SmallVec;
 
 use super::burst::Burst;
@@ -15,6 +15,9 @@ use crate::Error;
 
 /// Prefetching more keys than this would evict the earlier ones from the CPU cache.
 const MAX_PREFETCHED: usize = 128;
+
+/// How many keys' filters and hash indexes are prefetched together.
+const KEYS_ON_DISK: usize = 48;
 
 /// Reads the store, from any thread.
 #[derive(Clone)]
@@ -103,8 +106,36 @@ impl Reader {
         self.prefetch_on_disk(missed.into_iter());
     }
 
+    /// Supplies what a run wants, but for records that are large or cannot be read. If some must come from the disk, it starts on all before
+    /// it waits for any.
+    pub fn supply(&self, keys: &[Key], wanted: &mut Wanted) {
+        let folder = self.store.file_manager.folder();
+        let found = |wanted: &mut Wanted, at, value: &[u8]| {
+            if ReadMode::WaitIfSmall.allows(value.len()).is_ok()
+                && let Ok(record) = encoding::decode_record(value, folder)
+            {
+                wanted.supply(at, record);
+            }
+        };
+        let mut uncached = Vec::new();
+        for misses in self.store.memtable.get_many(keys, wanted, found).chunks(KEYS_ON_DISK) {
+            self.prefetch_on_disk(misses.iter().map(|(at, _)| &keys[*at]));
+            for (at, miss) in misses {
+                let looked = self.look_on_disk(miss, ReadMode::ReadAhead, |value| found(wanted, *at, value));
+                if let Err(LookupError::Skipped(Skipped::Uncached)) = looked {
+                    uncached.push(*at);
+                }
+            }
+        }
+        for at in uncached {
+            if let Ok(Ok(record)) = self.get_if_small(&keys[at]) {
+                wanted.supply(at, record);
+            }
+        }
+    }
+
     /// Prefetches the filters and the hash indexes for keys that are not in memory.
-    pub(super) fn prefetch_on_disk<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
+    fn prefetch_on_disk<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
         let (manifest, mut on_disk) = (self.store.versions.peek(), SmallVec::<[_; MAX_PREFETCHED]>::new());
         Burst::of(|burst| {
             for key in keys {
@@ -184,7 +215,7 @@ impl Reader {
     }
 
     #[inline]
-    pub(super) fn look_on_disk<T>(
+    fn look_on_disk<T>(
         &self,
         miss: &Miss,
         mode: ReadMode,

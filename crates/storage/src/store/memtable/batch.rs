@@ -2,20 +2,14 @@
 //!
 //! They are taken stripe by stripe. So each pass over the keys takes each lock once, and their cache misses overlap.
 
-use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::Ordering::Release;
 
 use skein_data::{Key, PlainRun, Wanted};
-use skein_env::time::Instant;
 
 use super::{Layers, Memtable, Miss, STRIPES, Stripe, hash_of, is_cached, stripe_of};
 use crate::store::burst::Burst;
 use crate::store::encoding;
 use crate::store::rows::Hashed;
-use crate::store::table::{LookupError, ReadMode, Skipped};
-use crate::store::{Reader, Writer};
-
-/// How many keys' filters and hash indexes are prefetched together.
-const KEYS_ON_DISK: usize = 48;
 
 /// The place of a key or a write, and the key's hash.
 type Item = (u32, u32);
@@ -59,7 +53,7 @@ impl Memtable {
     }
 
     /// Shows `found` the wanted records that are in memory, and returns the other wanted keys. It prefetches what writing any key touches.
-    fn get_many<'a>(
+    pub fn get_many<'a>(
         &'a self,
         keys: &'a [Key],
         wanted: &mut Wanted,
@@ -104,7 +98,7 @@ impl Memtable {
     }
 
     /// Puts the run's writes, as if each of its first `parts` were one write. Returns the memory that this took.
-    fn put_many(&self, run: &PlainRun, parts: usize) -> usize {
+    pub fn put_many(&self, run: &PlainRun, parts: usize) -> usize {
         let (before, keys, writes) = (self.sequence(), run.keys(), run.writes());
         let (of_keys, mut bytes) = (self.hashes(keys), 0);
         let hashes: Vec<_> = writes.iter().map(|write| of_keys[write.key as usize]).collect();
@@ -121,48 +115,6 @@ impl Memtable {
         }
         self.sequence.0.store(before + parts as u64, Release);
         bytes
-    }
-}
-
-impl Reader {
-    /// Supplies what a run wants, but for records that are large or cannot be read. If some must come from the disk, it starts on all before
-    /// it waits for any.
-    pub fn supply(&self, keys: &[Key], wanted: &mut Wanted) {
-        let folder = self.store.file_manager.folder();
-        let found = |wanted: &mut Wanted, at, value: &[u8]| {
-            if ReadMode::WaitIfSmall.allows(value.len()).is_ok()
-                && let Ok(record) = encoding::decode_record(value, folder)
-            {
-                wanted.supply(at, record);
-            }
-        };
-        let mut uncached = Vec::new();
-        for misses in self.store.memtable.get_many(keys, wanted, found).chunks(KEYS_ON_DISK) {
-            self.prefetch_on_disk(misses.iter().map(|(at, _)| &keys[*at]));
-            for (at, miss) in misses {
-                let looked = self.look_on_disk(miss, ReadMode::ReadAhead, |value| found(wanted, *at, value));
-                if let Err(LookupError::Skipped(Skipped::Uncached)) = looked {
-                    uncached.push(*at);
-                }
-            }
-        }
-        for at in uncached {
-            if let Ok(Ok(record)) = self.get_if_small(&keys[at]) {
-                wanted.supply(at, record);
-            }
-        }
-    }
-}
-
-impl Writer {
-    /// The same as one [`write`](Self::write) for each of the first `parts` of a run that has been replayed. A concurrent reader may see
-    /// the changes to different keys in any order.
-    pub fn write_run(&mut self, run: &PlainRun, parts: usize) {
-        if self.dirty_bytes == 0 {
-            self.dirty_since = Instant::now();
-        }
-        self.dirty_bytes += self.store.memtable.put_many(run, parts) as u64;
-        self.store.dirty_bytes.store(self.dirty_bytes, Relaxed);
     }
 }
 
