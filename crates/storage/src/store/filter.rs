@@ -145,6 +145,10 @@ impl Group {
         self.filter.is_some()
     }
 
+    pub fn filter_bytes(&self) -> u64 {
+        self.filter.as_ref().map_or(0, |filter| size_of_val(&*filter.lines) as u64)
+    }
+
     /// Prefetches the cache line that [`candidates`](Self::candidates) will read.
     #[inline]
     pub fn prefetch(&self, hash: u64, burst: &mut Burst) {

@@ -31,6 +31,8 @@ use crate::files;
 const MAX_COMPACTIONS_PER_SECTION: usize = 3;
 /// At this compaction backlog flushes wait (a write stall), which bounds read amplification.
 const WRITE_STALL_BACKLOG: usize = 2 * policy::BACKLOG_LIMIT;
+/// All sections' shared filters together may take as much as this many of the largest size, which is a quarter of the memory.
+const MOST_FILTERS: u64 = 4 * (policy::FILTERS as u64 + 1);
 /// The part of the free space, as a divisor, that a compaction may tie up until it ends. If writes fill the disk before that,
 /// this replica is so much fuller than its peers, which go on taking data until its reserve is gone.
 const COMPACTION_SHARE: u64 = 8;
@@ -312,6 +314,8 @@ impl Flusher<'_> {
 
     fn join_filter(&self, section: Section, keys: u64) -> Option<Member> {
         let (manifest, most_bytes) = (self.store.versions.manifest(), self.store.file_manager.filter_bytes);
+        let most_bytes =
+            most_bytes.min((MOST_FILTERS * most_bytes).saturating_sub(manifest.shared_filter_bytes()));
         policy::wants_filters(section.space)
             .then(|| Member::above(manifest.runs(section).first().and_then(Run::member), keys, most_bytes))?
     }

@@ -134,7 +134,8 @@ pub(super) fn estimate(
 
 /// A row of the block at about this offset, chosen by its size.
 fn row_at(table: &Table, section: Section, offset: u64) -> Result<OwnedRow, Error> {
-    let mut rows = table.rows(section, table.block_at(offset as f64 / table.bytes() as f64))?;
+    let mut rows =
+        table.rows(section, table.block_at((offset * table.blocks_bytes() / table.bytes()) as usize)?)?;
     let size = |(key, value): &OwnedRow| key.name.len() + value.len() + 1;
     let mut byte = Some(fastrand::usize(..rows.iter().map(size).sum::<usize>()));
     let at = rows.iter().position(|row| {

@@ -190,7 +190,9 @@ impl Manifest {
         let manifest =
             Self::from_saved_manifest(saved_manifest, file_manager, |number, _| Ok(opened[&number].clone()))?;
         // The log is replayed next, and without filters each of its lookups would read from every run.
-        parallel::map(file_manager.budget.plan(), |grant| grant.load_stored_filter());
+        parallel::map(file_manager.budget.plan(manifest.shared_filter_bytes()), |grant| {
+            grant.load_stored_filter()
+        });
         for orphan in
             files::numbers(file_manager.folder())?.into_iter().filter(|number| !opened.contains_key(number))
         {
@@ -300,6 +302,10 @@ impl Manifest {
 
     pub fn groups(&self, section: Section) -> &[Group] {
         self.groups[section].get_or_init(|| Group::all_in(self.runs(section), Run::member))
+    }
+
+    pub fn shared_filter_bytes(&self) -> u64 {
+        self.used_sections().flat_map(|section| self.groups(section)).map(Group::filter_bytes).sum()
     }
 
     pub fn horizon(&self, section: Section) -> u64 {

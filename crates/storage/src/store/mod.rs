@@ -73,8 +73,8 @@ use crate::error::{At, Error};
 use crate::folder::OwnFolder;
 use crate::label::{Label, OwnLabel};
 
-/// The parts of the memory budget, as divisors, that go to cached rows and to shared filters. The rest is for the
-/// tables' own filters and hash indexes. Their blocks are cached by the operating system.
+/// The parts of the memory budget, as divisors, that go to cached rows, and at most to one section's shared filters. The tables get what
+/// those leave. Their blocks are cached by the operating system.
 const ROW_CACHE_SHARE: u64 = 8;
 const FILTER_SHARE: u64 = 16;
 
@@ -93,12 +93,11 @@ pub(crate) fn open(
 ) -> Result<(Reader, Writer, Checkpoint), Error> {
     let row_cache_bytes = memory_bytes / ROW_CACHE_SHARE;
     let filters_bytes = memory_bytes / FILTER_SHARE;
-    let hash_indexes_bytes = memory_bytes - row_cache_bytes - filters_bytes;
     let own_folder = manifest::open_folder(folder)?;
     let file_manager = FileManager::new(
         own_folder.clone(),
         label.clone(),
-        hash_indexes_bytes,
+        memory_bytes - row_cache_bytes,
         filters_bytes / (policy::FILTERS as u64 + 1),
     )?;
     let manifest = Manifest::load(&file_manager, log)?;

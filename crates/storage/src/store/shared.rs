@@ -54,7 +54,13 @@ impl Store {
     fn share_out_memory(&self) {
         let began = Instant::now();
         let goes_on = |_: &_| began.elapsed() < LOAD_FOR && !self.versions.stopped();
-        self.file_manager.budget.plan().into_iter().take_while(goes_on).for_each(|grant| grant.carry_out());
+        let shared_filter_bytes = self.versions.manifest().shared_filter_bytes();
+        self.file_manager
+            .budget
+            .plan(shared_filter_bytes)
+            .into_iter()
+            .take_while(goes_on)
+            .for_each(|grant| grant.carry_out());
     }
 
     /// Call it while the memtable is empty.

@@ -18,7 +18,9 @@ const INCUMBENCY: f64 = 2.0;
 
 pub(in crate::store) struct Budget {
     bytes: u64,
+    /// It includes the second.
     used_bytes: AtomicU64,
+    shared_filter_bytes: AtomicU64,
     /// All that are open, also those that only a snapshot or a backup still holds.
     tables: Mutex<Vec<Weak<Table>>>,
 }
@@ -30,7 +32,7 @@ impl Grant {
     /// Does only the part that is quick.
     pub fn load_stored_filter(&self) {
         if self.0.upgrade().is_some_and(|table| table.has_stored_filter()) {
-            Self(self.0.clone(), self.1.min(Residence::Filter)).carry_out();
+            Self(self.0.clone(), self.1.min(Residence::List)).carry_out();
         }
     }
 
@@ -45,7 +47,7 @@ impl Grant {
 
 impl Budget {
     pub fn new(bytes: u64) -> Self {
-        Self { bytes, used_bytes: 0.into(), tables: Mutex::default() }
+        Self { bytes, used_bytes: 0.into(), shared_filter_bytes: 0.into(), tables: Mutex::default() }
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -67,8 +69,9 @@ impl Budget {
         self.used_bytes.fetch_update(Relaxed, Relaxed, changed).is_ok()
     }
 
-    /// What should change: first what frees memory, and then what takes some, the most useful first.
-    pub fn plan(&self) -> Vec<Grant> {
+    /// What should change, now that the shared filters take this much: first what frees memory, and then what takes some, the most useful first.
+    pub fn plan(&self, shared_filter_bytes: u64) -> Vec<Grant> {
+        self.change(self.shared_filter_bytes.swap(shared_filter_bytes, Relaxed), shared_filter_bytes);
         let mut tables = Vec::new();
         self.tables.lock().retain(|table| table.upgrade().map(|table| tables.push(table)).is_some());
         let probes: u64 = tables.iter().map(|table| table.demand.probes.load(Relaxed)).sum();

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use skein_data::Section;
 
 use super::Table;
+use super::blocks::BlockList;
 use crate::Error;
 use crate::compression::Buffer;
 use crate::store::encoding::{self, SortPrefix};
@@ -17,7 +18,8 @@ const CHUNK_BYTES: usize = if cfg!(test) { 2 << 10 } else { 256 << 10 };
 pub(in crate::store) struct Cursor {
     tables: VecDeque<Arc<Table>>,
     section: Section,
-    /// The first table's next block.
+    /// The first table's list of blocks, and its next block.
+    list: Arc<BlockList>,
     next_block: usize,
     /// Whole blocks, and where they lie in the file.
     chunk: Vec<u8>,
@@ -33,18 +35,20 @@ pub(in crate::store) struct Cursor {
 impl Table {
     /// The size of all its blocks.
     pub(in crate::store) fn blocks_bytes(&self) -> u64 {
-        self.blocks.ends.last().map_or(0, |&end| end.into())
+        self.blocks_end.into()
     }
 
     /// The name of the row that lies about `offset` bytes into its blocks, and by what factor that block is compressed.
     pub(in crate::store) fn row_near(&self, offset: usize) -> Result<(Vec<u8>, f64), Error> {
-        let block = self.blocks.ends.partition_point(|&end| end as usize <= offset);
-        let (span, mut buffer) = (self.span(block), Buffer::new());
+        let block = self.block_at(offset)?;
+        let (span, mut buffer) = (self.span_after_waiting(block)?, Buffer::new());
         let mut packed = vec![0; span.len()];
         self.read_at(&mut packed, span.start as u64)?;
         let mut rest = self.unpack(self.checked(block, &packed)?, &mut buffer)?;
-        let (factor, after) =
-            (rest.len() as f64 / span.len() as f64, rest.len() * (span.end - 1 - offset) / span.len());
+        let (factor, after) = (
+            rest.len() as f64 / span.len() as f64,
+            rest.len() * (span.end - 1).saturating_sub(offset) / span.len(),
+        );
         loop {
             let (name, _) = encoding::take_row(&mut rest)
                 .ok_or_else(|| Error::corrupt(&self.file.path, "a row cannot be decoded"))?;
@@ -64,9 +68,12 @@ impl Cursor {
     ) -> Result<Option<Self>, Error> {
         tables.retain(|table| table.metadata.last.prefix >= from);
         let Some(first) = tables.first() else { return Ok(None) };
-        let blocks = first.seek(section, from)?;
-        let first_span = first.blocks.span(blocks.clone());
+        first.demand.count_hit();
+        let list = first.list()?;
+        let blocks = first.seek(section, &list, from)?;
+        let first_span = list.span(blocks.clone());
         let mut cursor = Self {
+            list,
             next_block: blocks.start,
             tables: tables.into(),
             section,
@@ -117,17 +124,17 @@ impl Cursor {
     }
 
     fn enter_next_block(&mut self) -> Result<bool, Error> {
-        if self.tables.front().is_some_and(|table| self.next_block == table.blocks.ends.len()) {
+        if self.next_block == self.list.ends.len() {
             self.tables.pop_front();
-            (self.next_block, self.chunk_span) = (0, 0..0);
+            let Some(table) = self.tables.front() else { return Ok(false) };
+            (self.list, self.next_block, self.chunk_span) = (table.list()?, 0, 0..0);
         }
-        let Some(table) = self.tables.front() else { return Ok(false) };
-        let span = table.span(self.next_block);
+        let span = self.list.span(self.next_block..self.next_block + 1);
         if span.end > self.chunk_span.end {
             // A short scan takes only a few rows from each run, so chunks begin small.
             let ahead_bytes = CHUNK_BYTES.min(2 * self.chunk.len());
-            let past = table.blocks.ends.partition_point(|&end| end as usize <= span.end + ahead_bytes);
-            self.read_chunk(table.blocks.span(self.next_block..past))?;
+            let past = self.list.ends.partition_point(|&end| end as usize <= span.end + ahead_bytes);
+            self.read_chunk(self.list.span(self.next_block..past))?;
         }
         let table = &self.tables[0];
         let start = span.start - self.chunk_span.start;

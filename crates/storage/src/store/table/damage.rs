@@ -112,8 +112,10 @@ impl Table {
             let patches = same.and_then(|hole| hole.patches.lock().clone()).into();
             Hole { bounds, patches, blocks, retries: 0.into() }
         };
-        for block in 0..self.blocks.ends.len() {
-            let Some(rows) = self.read_or_mend(section, block, decoder.as_mut()) else {
+        let has_list = self.list().is_ok();
+        for block in self.blocks() {
+            let Some(rows) = has_list.then(|| self.read_or_mend(section, block, decoder.as_mut())).flatten()
+            else {
                 failed_from.get_or_insert(block);
                 continue;
             };
@@ -123,7 +125,7 @@ impl Table {
             intact.push(block);
         }
         let bounds = (start, Included(self.metadata.last.clone()));
-        holes.extend(failed_from.map(|from| hole(bounds, from..self.blocks.ends.len())));
+        holes.extend(failed_from.map(|from| hole(bounds, from..self.blocks().end)));
         self.health.diagnosis.lock().insert(Arc::new(Diagnosis { intact, holes })).clone()
     }
 
@@ -142,7 +144,7 @@ impl Table {
         decoder: Option<&mut Decoder<File>>,
     ) -> Option<Vec<(SortKey, Vec<u8>)>> {
         self.rows(section, block).ok().or_else(|| {
-            let bytes = decoder?.read(self.span(block));
+            let bytes = decoder?.read(self.span_after_waiting(block).ok()?);
             self.checked(block, &bytes).ok()?;
             self.health.mended.lock().insert(block, bytes);
             self.rows(section, block).ok()
@@ -154,7 +156,8 @@ impl Table {
         if let Some(mended) = self.damage().and_then(|_| self.health.mended.lock().get(&block).cloned()) {
             return Ok(mended);
         }
-        let span = self.span(block);
+        self.demand.count_hit();
+        let span = self.span_after_waiting(block)?;
         let mut bytes = vec![0; span.len()];
         self.read_at(&mut bytes, span.start as u64).map(|()| bytes)
     }

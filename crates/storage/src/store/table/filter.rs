@@ -7,6 +7,8 @@
 //! A word has the bits of its bucket's tags, and says whether the bucket is full. So the filter follows from the hash index alone, and a
 //! table that was written without one needs no rewriting. It takes 12 bits a key, and lets about one lookup in a hundred read a bucket in vain.
 
+use std::sync::Arc;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::hash_index::{self, Bucket};
@@ -64,7 +66,7 @@ pub(super) fn seal(salt: u64, buckets: &[Bucket]) -> Vec<u8> {
 }
 
 /// Undoes [`seal`], unless the bytes have changed.
-pub(super) fn unseal(salt: u64, bytes: &[u8]) -> Option<Box<[Word]>> {
+pub(super) fn unseal(salt: u64, bytes: &[u8]) -> Option<Arc<[Word]>> {
     let (words, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
     let is_intact = *checksum == xxh3_64_with_seed(words, salt).to_le_bytes();
     let words = words.as_chunks().0.as_chunks().0.iter();

@@ -7,6 +7,7 @@
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 use skein_env::fs::File;
@@ -72,6 +73,7 @@ pub(super) fn read_blocks(
     let Location { offsets, bytes, checksum } = metadata.footer;
     let (file_bytes, mut footer) = (handle.metadata().at(&file.path)?.len(), vec![0; bytes]);
     let mut read = Ok(());
+    file.file_manager.read_calls.fetch_add(1, Relaxed);
     let is_intact = |offset| match handle.read_exact_at(&mut footer, offset) {
         Ok(()) => xxh3_64(&footer) == checksum,
         error => {

@@ -24,11 +24,12 @@ mod parity;
 mod resident;
 mod scan;
 mod spares;
+#[cfg(test)]
+mod tests;
 
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use serde::{Deserialize, Serialize};
@@ -132,7 +133,10 @@ pub(super) struct Table {
     resident: ArcSwap<Resident>,
     demand: Demand,
     health: Health,
-    blocks: BlockList,
+    /// Its list of blocks, if that is short or the table is damaged.
+    kept_list: OnceLock<Arc<BlockList>>,
+    /// Where its last block ends.
+    blocks_end: u32,
     pub metadata: TableMetadata,
     /// Declared before `file`, and so closed before the file is removed.
     handle: File,
@@ -151,10 +155,14 @@ impl Table {
         settle: impl FnOnce(&Self),
     ) -> Result<Arc<Self>, Error> {
         let handle = files::open_for_random_reads(&file.path)?;
-        let blocks = footer::read_blocks(&handle, &file, &metadata)?;
-        let (resident, demand) = Default::default();
+        let list = footer::read_blocks(&handle, &file, &metadata)?;
+        let (blocks_end, health) = (list.ends.last().copied().unwrap_or(0), Health::new());
+        let (resident, demand, kept_list) = Default::default();
         let table =
-            Arc::new(Self { resident, demand, health: Health::new(), blocks, metadata, handle, file });
+            Arc::new(Self { resident, demand, health, kept_list, blocks_end, metadata, handle, file });
+        if table.list_bytes() == 0 {
+            table.kept_list.get_or_init(|| list.into());
+        }
         settle(&table);
         table.file.file_manager.budget.enrol(&table);
         Ok(table)
@@ -191,10 +199,6 @@ impl Table {
     /// Only a table that release 0.2.0 or an earlier one has written has none.
     pub fn has_parity(&self) -> bool {
         !self.metadata.footer.parity().is_empty()
-    }
-
-    pub fn blocks(&self) -> Range<usize> {
-        0..self.blocks.ends.len()
     }
 
     /// Prefetches the bucket at which a lookup of `hash` begins, and the next one. One lookup in six goes on to the
@@ -255,7 +259,7 @@ impl Table {
         read: &mut impl FnMut(&[u8]) -> T,
     ) -> Result<Option<T>, LookupError> {
         self.demand.count_hit();
-        let span = self.span(block);
+        let span = self.span(block, mode)?;
         mode.allows(span.len())?;
         let (mut bytes, mut buffer) = (Buffer::from_elem(0, span.len()), Buffer::new());
         self.read(&mut bytes, span.start as u64, mode)?;
@@ -268,10 +272,6 @@ impl Table {
             }
         }
         Ok(None)
-    }
-
-    fn span(&self, block: usize) -> Range<usize> {
-        self.blocks.span(block..block + 1)
     }
 
     /// The packed rows of the block numbered `block`, given its bytes.
@@ -309,7 +309,7 @@ impl Table {
     }
 
     fn bucket_offset(&self, number: u32) -> u64 {
-        u64::from(self.blocks.ends.last().copied().unwrap_or(0)) + u64::from(number) * BUCKET_BYTES as u64
+        u64::from(self.blocks_end) + u64::from(number) * BUCKET_BYTES as u64
     }
 
     fn checked_bucket(&self, number: u32, bytes: [u8; BUCKET_BYTES]) -> Result<Bucket, Error> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::Table;
+use super::blocks::BlockList;
 use super::filter::{self, WORD_BYTES, Word};
 use super::hash_index::{BUCKET_BYTES, Bucket};
 use crate::Error;
@@ -18,21 +19,24 @@ pub(in crate::store) enum Residence {
     OnDisk,
     /// A lookup of a key that it lacks seldom reads anything.
     Filter,
-    /// A lookup reads only the block that has its key.
+    /// The filter and the list of blocks.
+    List,
+    /// The hash index and that list. A lookup reads only the block that has its key.
     Index,
 }
 
 impl Residence {
     /// In order.
-    pub const STEPS: [Self; 2] = [Self::Filter, Self::Index];
+    pub const STEPS: [Self; 3] = [Self::Filter, Self::List, Self::Index];
 }
 
 #[derive(Default)]
 pub(super) struct Resident {
     pub residence: Residence,
     /// It has at most one of these.
-    pub filter: Box<[Word]>,
+    pub filter: Arc<[Word]>,
     pub buckets: Box<[Bucket]>,
+    pub list: Option<Arc<BlockList>>,
 }
 
 /// How much a table has been used of late. It has a cache line to itself, so that lookups find the rest of the table unchanged.
@@ -41,7 +45,7 @@ pub(super) struct Resident {
 pub(super) struct Demand {
     /// Lookups that have asked it.
     pub probes: AtomicU64,
-    /// Those that have gone on to a block.
+    /// Reads of a block, by those or by scans.
     hits: AtomicU64,
 }
 
@@ -69,12 +73,17 @@ impl Table {
         self.resident.load().residence
     }
 
+    pub fn index_bytes(&self) -> u64 {
+        u64::from(self.metadata.buckets) * BUCKET_BYTES as u64
+    }
+
     /// The memory that it takes with this much in it.
     pub fn bytes_at(&self, residence: Residence) -> u64 {
         match residence {
             Residence::OnDisk => 0,
             Residence::Filter => u64::from(self.metadata.buckets) * WORD_BYTES as u64,
-            Residence::Index => u64::from(self.metadata.buckets) * BUCKET_BYTES as u64,
+            Residence::List => self.bytes_at(Residence::Filter) + self.list_bytes(),
+            Residence::Index => self.index_bytes() + self.list_bytes(),
         }
     }
 
@@ -85,6 +94,7 @@ impl Table {
             Residence::OnDisk => 0,
             // A large table's filter comes before the index of a small one, until lookups show which they need.
             Residence::Filter => probes.max(hits) + 4 * SAMPLED,
+            Residence::List => hits + SAMPLED,
             Residence::Index => hits + probes / 100,
         }
     }
@@ -105,10 +115,14 @@ impl Table {
         let mut new = Resident { residence, ..Resident::default() };
         match residence {
             Residence::OnDisk => {}
-            Residence::Filter if old.residence == Residence::Index => new.filter = filter_of(&old.buckets),
-            Residence::Filter if self.has_stored_filter() => new.filter = self.read_filter()?,
-            Residence::Filter => new.filter = filter_of(&self.read_buckets()?),
             Residence::Index => new.buckets = self.read_buckets()?,
+            _ if old.residence == Residence::Index => new.filter = filter_of(&old.buckets),
+            _ if old.residence != Residence::OnDisk => new.filter = old.filter.clone(),
+            _ if self.has_stored_filter() => new.filter = self.read_filter()?,
+            _ => new.filter = filter_of(&self.read_buckets()?),
+        }
+        if residence >= Residence::List {
+            new.list = Some(self.list()?);
         }
         Ok(new)
     }
@@ -119,7 +133,7 @@ impl Table {
             == self.bucket_offset(self.metadata.buckets) + filter::stored_bytes(self.metadata.buckets) as u64
     }
 
-    fn read_filter(&self) -> Result<Box<[Word]>, Error> {
+    fn read_filter(&self) -> Result<Arc<[Word]>, Error> {
         let mut bytes = vec![0; filter::stored_bytes(self.metadata.buckets)];
         self.read_at(&mut bytes, self.bucket_offset(self.metadata.buckets))?;
         filter::unseal(self.metadata.salt, &bytes)
@@ -127,7 +141,7 @@ impl Table {
     }
 }
 
-fn filter_of(buckets: &[Bucket]) -> Box<[Word]> {
+fn filter_of(buckets: &[Bucket]) -> Arc<[Word]> {
     buckets.iter().map(Word::of).collect()
 }
 

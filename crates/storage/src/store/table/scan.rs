@@ -6,6 +6,7 @@ use std::ops::{ControlFlow, Range, RangeBounds};
 use skein_data::Section;
 
 use super::Table;
+use super::blocks::BlockList;
 use crate::Error;
 use crate::compression::Buffer;
 use crate::store::encoding::{self, Bounds, SortKey, SortPrefix, may_meet};
@@ -34,22 +35,18 @@ impl Table {
         Ok(rows.map(|(name, value)| (SortKey::of(section, name), value.to_vec())).collect())
     }
 
-    /// The block that lies this far through the table, from 0 to 1.
-    pub fn block_at(&self, fraction: f64) -> usize {
-        let last = self.blocks.ends.len() - 1;
-        self.blocks
-            .ends
-            .partition_point(|&end| f64::from(end) <= fraction * f64::from(self.blocks.ends[last]))
-            .min(last)
-    }
-
     /// A few blocks, before which no key is at or after `from`. The first that is lies in them, or begins the next.
-    pub(super) fn seek(&self, section: Section, from: SortPrefix) -> Result<Range<usize>, Error> {
+    pub(super) fn seek(
+        &self,
+        section: Section,
+        list: &BlockList,
+        from: SortPrefix,
+    ) -> Result<Range<usize>, Error> {
         if from <= self.metadata.first.prefix {
             return Ok(0..1);
         }
-        let is_narrow = |blocks| self.blocks.span(blocks).len() <= SEEK_BYTES;
-        self.bisect(section, self.blocks.around(from), |block| block, |key| key.prefix < from, is_narrow)
+        let is_narrow = |blocks| list.span(blocks).len() <= SEEK_BYTES;
+        self.bisect(section, list.around(from), |block| block, |key| key.prefix < from, is_narrow)
     }
 
     /// Narrows `places` down toward the last whose block begins with a key that `is_early`, or else toward the first.
@@ -87,7 +84,7 @@ impl Table {
         if holes.any(|hole| overlaps(hole.bounds.start_bound(), hole.bounds.end_bound())) {
             return Err(self.damaged("the range is being repaired".into()));
         }
-        let count = diagnosis.as_ref().map_or(self.blocks.ends.len(), |diagnosis| diagnosis.intact.len());
+        let count = diagnosis.as_ref().map_or(self.blocks().len(), |diagnosis| diagnosis.intact.len());
         let block_at = |at: usize| diagnosis.as_ref().map_or(at, |diagnosis| diagnosis.intact[at]);
         let (is_too_early, is_too_late) =
             (|key: &_| !may_meet(start, Included(key)), |key: &_| !may_meet(Included(key), end));
@@ -97,7 +94,9 @@ impl Table {
         };
         let places = match if direction == Direction::Ascending { start } else { end } {
             _ if !is_early(&self.metadata.first) => 0..1,
-            Included(key) | Excluded(key) if diagnosis.is_none() => self.blocks.around(key.prefix),
+            Included(key) | Excluded(key) if diagnosis.is_none() => {
+                self.list_in_memory().map_or(0..count, |list| list.around(key.prefix))
+            }
             _ => 0..count,
         };
         let mut at = self.bisect(section, places, block_at, is_early, |_| false)?.start;

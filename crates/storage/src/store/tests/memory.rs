@@ -1,7 +1,7 @@
 //! Memory goes to the tables that lookups ask, whenever they were opened.
 
 use super::*;
-use crate::store::table::Residence;
+use crate::store::table::{Residence, Table};
 
 const KEYS_IN_FAMILY: usize = 3_000;
 /// Enough for all filters and the hash indexes of one family, and not of two.
@@ -98,6 +98,32 @@ fn a_damaged_filter_hides_no_key_and_is_mended_without_a_peer() {
     assert!(rig.reader.repair(0, |_, _| None).unwrap().finished.len() > tables.len() / 2);
     assert!(rig.reader.damage().is_empty());
     check();
+}
+
+#[test]
+fn a_table_that_has_lost_both_footers_and_has_no_list_in_memory_is_fetched_whole() {
+    let [rig, peer] = [(); 2].map(|()| Rig::with_families(0, &["seat"]));
+    let table = rig.reader.store.versions.manifest().tables().next().unwrap().clone();
+    let mut bytes = fs::read(&table.file.path).unwrap();
+    bytes[table.bytes() as usize..].fill(0xee);
+    fs::write(&table.file.path, bytes).unwrap();
+    assert!(matches!(
+        rig.reader.get(&Key::data(table.metadata.first.name.clone())),
+        Err(Error::Damaged { .. })
+    ));
+    let repairs = rig.reader.repair(1, |_, request| Some(peer.reader.answer_repair(request))).unwrap();
+    assert_eq!(repairs.finished, [&*table.file.path]);
+    rig.has_indexes_after_reading("seat");
+}
+
+#[test]
+fn shared_filters_and_lists_of_blocks_count_too() {
+    let rig = Rig::with_families(64 << 20, &["seat"]);
+    let manifest = rig.reader.store.versions.manifest();
+    let [indexes, whole] = [|it: &Table| it.index_bytes(), |it: &Table| it.bytes_at(Residence::Index)]
+        .map(|bytes| manifest.tables().map(|table| bytes(table)).sum::<u64>());
+    assert!(whole > indexes && manifest.shared_filter_bytes() > 0);
+    eventually("the count", || rig.reader.census().memory_bytes == whole + manifest.shared_filter_bytes());
 }
 
 #[test]

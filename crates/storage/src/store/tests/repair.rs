@@ -267,7 +267,7 @@ fn flip(rig: &Rig, is_last: bool) {
     let table = rig.reader.store.versions.manifest().runs(Space::Data.into())[1].tables[0].clone();
     let mut bytes = fs::read(&table.file.path).unwrap();
     // The footer begins with the ends of the blocks.
-    let end = &bytes[table.bytes() as usize + 4 * table.block_at(if is_last { 1.0 } else { 0.0 })..][..4];
+    let end = &bytes[table.bytes() as usize + 4 * if is_last { table.blocks().end - 1 } else { 0 }..][..4];
     let at = u32::from_le_bytes(end.try_into().unwrap()) as usize - 1;
     flip_beyond_parity(&mut bytes, at);
     fs::write(&table.file.path, bytes).unwrap();
@@ -360,7 +360,7 @@ fn a_patch_from_a_replay_in_memory_leaves_out_no_key() {
 fn damage_all_of(rig: &Rig, run_at: usize) {
     let table = rig.reader.store.versions.manifest().runs(Space::Data.into())[run_at].tables[0].clone();
     let mut bytes = fs::read(&table.file.path).unwrap();
-    let end = &bytes[table.bytes() as usize + 4 * table.block_at(1.0)..][..4];
+    let end = &bytes[table.bytes() as usize + 4 * (table.blocks().end - 1)..][..4];
     let end = u32::from_le_bytes(end.try_into().unwrap()) as usize;
     let parity = parity_counterpart(&bytes, 0).unwrap();
     bytes[parity..][..end].fill(0xee);
