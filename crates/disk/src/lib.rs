@@ -113,7 +113,7 @@ impl Disk {
         }
         let recorder = Recorder::new(changes.clone());
         writer.before_saving(move || changes.sync());
-        repair::start(node, &store.reader)?;
+        repair::start(node, dir, &store.reader)?;
         let (view, folder) = (store.clone(), dir.clone());
         thread::Builder::new()
             .name("quarantine".into())

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use skein_env::thread;
 use skein_env::time::{Duration, Instant};
 use skein_protocol::{NodeId, Origin};
-use skein_storage::{Error, MAX_PATCH_BYTES, Reader, StagedSnapshot};
+use skein_storage::{DataDir, Error, MAX_PATCH_BYTES, Reader, StagedSnapshot};
 
 use crate::host::{Event, Host, Stream, Transfer};
 use crate::replace::{Failure, can_restart, replace_store};
@@ -21,6 +21,9 @@ use crate::{history, look_ahead};
 const SCRUB_BYTES_PER_S: u64 = 16 << 20;
 /// A node that has just started has more urgent things to read.
 const SCRUB_PAUSE: Duration = Duration::from_secs(5);
+/// The note that keeps the scrub's position across restarts.
+const SCRUB_NOTE: &str = "scrub";
+const SCRUB_NOTE_EVERY_BYTES: u64 = 256 << 20;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
@@ -40,12 +43,11 @@ const STALLED_AFTER: Duration = Duration::from_secs(5);
 const MAX_REQUEST_BYTES: usize = 4 << 20;
 const MAX_REPLY_BYTES: usize = 8 * MAX_PATCH_BYTES;
 
-pub(super) fn start(node: &Arc<dyn Host>, reader: &Reader) -> io::Result<()> {
-    for (name, run) in [("repair", repair as fn(&Arc<dyn Host>, &Reader)), ("scrub", scrub)] {
-        let (node, reader) = (node.clone(), reader.clone());
-        thread::Builder::new().name(name.into()).spawn(move || run(&node, &reader))?;
-    }
-    Ok(())
+pub(super) fn start(node: &Arc<dyn Host>, dir: &DataDir, reader: &Reader) -> io::Result<()> {
+    let shared = (node.clone(), reader.clone());
+    let ((node, reader), dir) = (shared.clone(), dir.clone());
+    thread::Builder::new().name("repair".into()).spawn(move || repair(&shared.0, &shared.1))?;
+    thread::Builder::new().name("scrub".into()).spawn(move || scrub(&node, &dir, &reader)).map(drop)
 }
 
 /// Reads from the store, and retries once any damage has been repaired. If repair is impossible, the node restarts with
@@ -76,11 +78,19 @@ pub(super) fn retry_on_damage_until<T>(
     }
 }
 
-fn scrub(node: &Arc<dyn Host>, reader: &Reader) {
+fn scrub(node: &Arc<dyn Host>, dir: &DataDir, reader: &Reader) {
+    let mut unnoted_bytes = 0;
+    reader.resume_scrub(dir.note(SCRUB_NOTE).and_then(|note| note.parse().ok()).unwrap_or(0));
     loop {
         thread::sleep(SCRUB_PAUSE);
         while let Some(bytes) = reader.scrub(SCRUB_BYTES_PER_S) {
             node.state().repair.scrubbed_bytes.fetch_add(bytes, Relaxed);
+            unnoted_bytes += bytes;
+            // A failure costs only the reading of some tables twice.
+            if unnoted_bytes >= SCRUB_NOTE_EVERY_BYTES {
+                drop(dir.keep_note(SCRUB_NOTE, &reader.scrub_position().to_string()));
+                unnoted_bytes = 0;
+            }
         }
     }
 }

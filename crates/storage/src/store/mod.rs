@@ -111,6 +111,7 @@ pub(crate) fn open(
         earliest_ms: Default::default(),
         is_used: Default::default(),
         dirty_bytes: 0.into(),
+        scrub_position: 0.into(),
         found_no_room: false.into(),
         before_saving: Default::default(),
     });

@@ -1,6 +1,7 @@
 //! Scrubbing: periodically verifies every table on disk, to find corruption before a client does. It also adds the parity that a table lacks.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use skein_env::thread;
 use skein_env::time::{Duration, Instant};
@@ -21,16 +22,27 @@ fn period(store_bytes: u64) -> Duration {
 }
 
 impl Reader {
+    /// The number of the table that was scrubbed last.
+    pub fn scrub_position(&self) -> u64 {
+        self.store.scrub_position.load(Relaxed)
+    }
+
+    /// Has the first pass go on from an earlier process's [position](Self::scrub_position). A pass can take longer than a process lives.
+    pub fn resume_scrub(&self, position: u64) {
+        self.store.scrub_position.store(position, Relaxed);
+    }
+
     /// Verifies the table that has waited longest, if it is due, at no more than `bytes_per_s`. After a start all are due.
     /// Returns the table's size. What it finds shows in [`damage`](Self::damage).
     pub fn scrub(&self, bytes_per_s: u64) -> Option<u64> {
         let period = period(self.disk_bytes());
+        let next = self.scrub_position().wrapping_add(1);
         let table = {
             let manifest = self.store.versions.manifest();
             manifest
                 .tables()
                 .filter(|table| table.damage().is_none())
-                .min_by_key(|table| table.verified_at())?
+                .min_by_key(|table| (table.verified_at(), table.file.number.wrapping_sub(next)))?
                 .clone()
         };
         if table.verified_at().is_some_and(|at| at.elapsed() < period) {
@@ -42,6 +54,7 @@ impl Reader {
             thread::sleep(time.saturating_sub(read_at.elapsed()));
             read_at = Instant::now();
         }));
+        self.resume_scrub(table.file.number);
         if !table.has_parity() && table.damage().is_none() {
             match self.add_parity(&table) {
                 Ok(()) | Err(Error::Damaged { .. } | Error::DiskFull { .. }) => {}

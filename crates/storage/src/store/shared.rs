@@ -26,6 +26,8 @@ pub(super) struct Store {
     pub is_used: [AtomicBool; Database::COUNT],
     /// The size of the active memtable, published by the writer.
     pub dirty_bytes: AtomicU64,
+    /// See [`Reader::scrub_position`](super::Reader::scrub_position).
+    pub scrub_position: AtomicU64,
     /// A flush has failed because the disk was full.
     pub found_no_room: AtomicBool,
     /// See [`Writer::before_saving`](super::Writer::before_saving).

@@ -23,3 +23,18 @@ fn any_one_bad_page_of_a_table_is_mended_alone_and_no_horizon_moves() {
     assert_eq!(manifest().horizon(Space::Data.into()), horizon);
     rig.reader.export(std::io::sink(), Default::default(), u64::MAX).unwrap();
 }
+
+#[test]
+fn a_scrub_that_is_restarted_after_each_table_comes_to_them_all() {
+    let (mut rig, mut scrubbed) = (Rig::new(0), Vec::new());
+    rig.fill(1);
+    let mut numbers = Vec::from_iter(rig.reader.store.versions.manifest().tables().map(|it| it.file.number));
+    numbers.sort_unstable();
+    for _ in 0..=numbers.len() {
+        rig = rig.reopen(|_| ()).unwrap();
+        scrubbed.last().inspect(|&&position| rig.reader.resume_scrub(position));
+        assert!(rig.reader.scrub(u64::MAX).is_some());
+        scrubbed.push(rig.reader.scrub_position());
+    }
+    assert!(numbers.len() > 2 && scrubbed == [&numbers[..], &numbers[..1]].concat(), "{scrubbed:?}");
+}
