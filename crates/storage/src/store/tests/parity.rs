@@ -27,7 +27,9 @@ fn any_one_bad_page_of_a_table_is_mended_alone_and_no_horizon_moves() {
 #[test]
 fn a_scrub_that_is_restarted_after_each_table_comes_to_them_all() {
     let (mut rig, mut scrubbed) = (Rig::new(0), Vec::new());
-    rig.fill(1);
+    (0..KEYS).for_each(|number| rig.write(key(number), Some(record(number.into(), 40))));
+    rig.checkpoint(0);
+    rig.settle();
     let mut numbers = Vec::from_iter(rig.reader.store.versions.manifest().tables().map(|it| it.file.number));
     numbers.sort_unstable();
     for _ in 0..=numbers.len() {
