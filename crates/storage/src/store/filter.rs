@@ -145,6 +145,12 @@ impl Group {
         self.filter.is_some()
     }
 
+    /// Whether its [candidates](Self::candidates) have passed a filter that has all their keys.
+    #[inline]
+    pub fn is_selective(&self) -> bool {
+        self.filter.as_ref().is_some_and(|filter| self.members & !filter.complete.load(Relaxed) == 0)
+    }
+
     pub fn filter_bytes(&self) -> u64 {
         self.filter.as_ref().map_or(0, |filter| size_of_val(&*filter.lines) as u64)
     }

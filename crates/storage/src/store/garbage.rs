@@ -76,7 +76,7 @@ pub(super) fn estimate(
         for table in &run.tables {
             while offset < table.bytes() {
                 let (key, value) = row_at(table, section, offset)?;
-                let newest_bytes = manifest.value_bytes(section, ..at, key.prefix, &key.name)?;
+                let newest_bytes = manifest.value_bytes(section, ..at, &key.name)?;
                 let is_deleted = newest_bytes.unwrap_or(value.len()) == TOMBSTONE.len();
                 let (freed_at, successor_bytes) = match newest_bytes {
                     // The compaction that took it over frees it, unless that was broken off.

@@ -15,7 +15,8 @@ use super::burst::Burst;
 use super::encoding::{self, BySection, SECTIONS, SPACES, SortPrefix, TOMBSTONE};
 use super::filter::{Group, Member};
 use super::run::Run;
-use super::table::{FileManager, LookupError, ReadMode, Table, TableMetadata, label_of};
+use super::run_map::{Place, RunMap};
+use super::table::{FileManager, LookupError, ReadMode, Residence, Table, TableMetadata, label_of};
 use crate::error::At;
 use crate::folder::OwnFolder;
 use crate::label::{Label, Owner};
@@ -39,6 +40,8 @@ pub(super) struct Manifest {
     runs: BySection<Vec<Run>>,
     /// The runs grouped by their shared filters, computed when first needed.
     groups: BySection<OnceLock<Vec<Group>>>,
+    /// So is a map of each run.
+    maps: BySection<OnceLock<Arc<[RunMap]>>>,
 }
 
 /// No run has a row for a key.
@@ -297,11 +300,22 @@ impl Manifest {
 
     pub fn runs_mut(&mut self, section: Section) -> &mut Vec<Run> {
         self.groups[section].take();
+        self.maps[section].take();
         &mut self.runs[section]
     }
 
     pub fn groups(&self, section: Section) -> &[Group] {
         self.groups[section].get_or_init(|| Group::all_in(self.runs(section), Run::member))
+    }
+
+    fn maps(&self, section: Section) -> &[RunMap] {
+        self.maps[section].get_or_init(|| self.runs(section).iter().map(RunMap::of).collect())
+    }
+
+    /// Maps the runs with the filters that are in memory now, so that no lookup has to.
+    pub fn map_runs(&mut self) {
+        self.maps = BySection::default();
+        self.used_sections().for_each(|section| _ = self.maps(section));
     }
 
     pub fn shared_filter_bytes(&self) -> u64 {
@@ -348,21 +362,35 @@ impl Manifest {
         )?
     }
 
-    /// Calls `visit` with the tables that may hold `key`, from the newest to the oldest. `hash` is its key hash.
+    /// Prefetches what a lookup of `key` needs after the shared filters. `hash` is its key hash.
     #[inline]
-    pub fn tables_for<'a>(&'a self, key: &Key, hash: u64, mut visit: impl FnMut(&'a Table)) {
-        // The filters rule out most keys, and then nothing needs their sort prefixes.
-        let (runs, prefix) =
-            (self.runs(key.section()), LazyCell::new(|| SortPrefix::of(key.section(), &key.name)));
-        self.candidates(key.section(), hash).for_each(|at| {
-            if let Some(table) = runs[at].table_for(*prefix, &key.name) {
-                visit(table);
+    pub fn prefetch(&self, key: &Key, hash: u64, burst: &mut Burst) {
+        for (_, place) in self.places(key.section(), &key.name, hash) {
+            place.prefetch(hash, burst);
+            if place.is_likely() {
+                break;
             }
-        });
+        }
     }
 
-    fn candidates(&self, section: Section, hash: u64) -> impl Iterator<Item = usize> {
-        self.groups(section).iter().flat_map(move |group| group.candidates(hash))
+    /// A key's places in the runs that no shared filter rules out, each after its run's position, from the newest to the oldest.
+    #[inline]
+    pub fn places<'a>(
+        &'a self,
+        section: Section,
+        name: &'a [u8],
+        hash: u64,
+    ) -> impl Iterator<Item = (usize, Place<'a>)> {
+        // The filters rule out most keys, and then nothing needs their sort prefixes.
+        let (runs, maps, prefix) =
+            (self.runs(section), self.maps(section), LazyCell::new(move || SortPrefix::of(section, name)));
+        let candidates = self
+            .groups(section)
+            .iter()
+            .flat_map(move |group| group.candidates(hash).map(move |at| (group, at)));
+        candidates.filter_map(move |(group, at)| {
+            Some((at, maps[at].place(&runs[at], *prefix, name, group.is_selective())?))
+        })
     }
 
     /// The size of the value in the newest row that these runs have for the key. It is 0 in one that hides a record.
@@ -370,12 +398,11 @@ impl Manifest {
         &self,
         section: Section,
         runs: impl RangeBounds<usize>,
-        prefix: SortPrefix,
         name: &[u8],
     ) -> Result<Option<usize>, Error> {
         let hash = encoding::key_hash(name, self.seed);
-        let candidates = self.candidates(section, hash).filter(|at| runs.contains(at));
-        for table in candidates.filter_map(|at| self.runs(section)[at].table_for(prefix, name)) {
+        let places = self.places(section, name, hash).filter(|(at, _)| runs.contains(at));
+        for table in places.filter_map(|(_, place)| place.probe(hash)) {
             let found = LookupError::after_waiting(table.get(name, hash, ReadMode::Wait, &mut <[u8]>::len))?;
             if found.is_some() {
                 return Ok(found);
@@ -405,27 +432,38 @@ impl Manifest {
         mode: ReadMode,
         mut read: impl FnMut(&[u8]) -> T,
     ) -> Result<Result<T, Absence>, LookupError> {
-        let (hash, mut tables) = (encoding::key_hash(&key.name, self.seed), SmallVec::<[_; 32]>::new());
+        let hash = encoding::key_hash(&key.name, self.seed);
         // The processor waits for all the cache misses of each step at once.
         if let groups @ [_, _, ..] = self.groups(key.section()) {
             Burst::of(|burst| groups.iter().for_each(|group| group.prefetch(hash, burst)));
         }
-        self.tables_for(key, hash, |table| tables.push(table));
-        if tables.len() > 1 {
-            Burst::of(|burst| tables.iter().for_each(|table| table.prefetch(hash, burst)));
-        }
-        for &table in &tables {
-            match table.get(&key.name, hash, mode, &mut read) {
-                Ok(None) => {}
-                Ok(Some(found)) => return Ok(Ok(found)),
-                Err(LookupError::Failed(error @ Error::Damaged { .. })) => {
-                    if let Some(value) = self.get_despite(error, table, key, sequence)? {
-                        return mode.allows(value.len()).map(|()| Ok(read(&value)));
+        let (mut places, mut took_reads) = (self.places(key.section(), &key.name, hash), false);
+        let mut batch = SmallVec::<[Place; 16]>::new();
+        while let Some((_, first)) = places.next() {
+            // A batch ends where the key is likely to be.
+            batch.clear();
+            batch.push(first);
+            while !batch[batch.len() - 1].is_likely()
+                && let Some((_, place)) = places.next()
+            {
+                batch.push(place);
+            }
+            if batch.len() > 1 {
+                Burst::of(|burst| batch.iter().for_each(|place| place.prefetch(hash, burst)));
+            }
+            for table in batch.iter().filter_map(|place| place.probe(hash)) {
+                match table.get(&key.name, hash, mode, &mut read) {
+                    Ok(None) => took_reads |= table.residence() < Residence::Index,
+                    Ok(Some(found)) => return Ok(Ok(found)),
+                    Err(LookupError::Failed(error @ Error::Damaged { .. })) => {
+                        if let Some(value) = self.get_despite(error, table, key, sequence)? {
+                            return mode.allows(value.len()).map(|()| Ok(read(&value)));
+                        }
                     }
+                    Err(error) => return Err(error),
                 }
-                Err(error) => return Err(error),
             }
         }
-        Ok(Err(Absence { took_reads: !tables.iter().all(|table| table.knows_its_keys()) }))
+        Ok(Err(Absence { took_reads }))
     }
 }

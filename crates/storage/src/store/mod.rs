@@ -36,6 +36,7 @@ mod repair;
 mod row_cache;
 mod rows;
 mod run;
+mod run_map;
 mod scrub;
 mod shared;
 mod sizes;

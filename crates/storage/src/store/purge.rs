@@ -82,12 +82,10 @@ impl<'a> Purge<'a> {
         while let Some(row) = cursor.row() {
             let (prefix, name) = (row.prefix, row.name());
             all_bytes += (name.len() + row.value().len()) as u64;
-            if prefix >= self.run().first
-                && self.manifest.value_bytes(self.section, newer, prefix, name)?.is_none()
-            {
+            if prefix >= self.run().first && self.manifest.value_bytes(self.section, newer, name)?.is_none() {
                 let value = if rules.is_dead(name, row.value(), store)? { TOMBSTONE } else { row.value() };
                 if value != TOMBSTONE
-                    || self.manifest.value_bytes(self.section, older.clone(), prefix, name)?.is_some()
+                    || self.manifest.value_bytes(self.section, older.clone(), name)?.is_some()
                 {
                     visit(prefix, name, value)?;
                 }

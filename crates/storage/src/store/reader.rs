@@ -146,7 +146,7 @@ impl Reader {
         });
         Burst::of(|burst| {
             for &(key, hash) in &on_disk {
-                manifest.tables_for(key, hash, |table| table.prefetch(hash, burst));
+                manifest.prefetch(key, hash, burst);
             }
         });
     }

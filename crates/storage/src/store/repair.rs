@@ -404,12 +404,8 @@ impl DamagedTable<'_> {
             };
             for key in in_use {
                 let sort_key = SortKey::of(section, &key.name);
-                let has_row = |runs| {
-                    manifest
-                        .value_bytes(section, runs, sort_key.prefix, &key.name)
-                        .ok()
-                        .map(|row| row.is_some())
-                };
+                let has_row =
+                    |runs| manifest.value_bytes(section, runs, &key.name).ok().map(|row| row.is_some());
                 if !is_missing(&sort_key) || has_row(at..at + 1) == Some(false) {
                     continue;
                 }

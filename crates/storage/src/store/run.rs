@@ -44,12 +44,6 @@ impl Run {
         self.tables.iter().map(|table| table.bytes()).sum()
     }
 
-    /// The only table that can hold this key.
-    pub fn table_for(&self, prefix: SortPrefix, name: &[u8]) -> Option<&Table> {
-        let at = self.tables.partition_point(|table| table.metadata.last.is_before(prefix, name));
-        self.tables.get(at).filter(|_| prefix >= self.first).map(|table| &**table)
-    }
-
     pub fn is_damaged(&self) -> bool {
         self.tables.iter().any(|table| table.damage().is_some())
     }

@@ -13,6 +13,8 @@ use super::table::FileManager;
 use super::version_set::VersionSet;
 
 const SHARE_OUT_EVERY: Duration = Duration::from_millis(if cfg!(test) { 10 } else { 1_000 });
+/// Tables that nobody asks fill the spare memory slowly, and leave the disk to the others.
+const IDLE_BYTES_PER_ROUND: u64 = 8 << 20;
 const LOAD_FOR: Duration = Duration::from_secs(1);
 
 /// What the readers, the writer and the background threads share.
@@ -37,11 +39,12 @@ pub(super) struct Store {
 impl Store {
     /// Rebuilds the shared filters of the manifest that was `opened`, and shares out the tables' memory until the store stops.
     pub fn manage_memory(&self, opened: Arc<Manifest>) {
-        let due = Cell::new(Instant::now());
+        let (began, due) = (Instant::now(), Cell::new(Instant::now()));
         let goes_on = || {
             if due.get() <= Instant::now() {
                 self.share_out_memory();
-                due.set(Instant::now() + SHARE_OUT_EVERY);
+                // The replay of the log soon shows which tables it needs.
+                due.set(Instant::now() + (began.elapsed() / 2).clamp(SHARE_OUT_EVERY / 16, SHARE_OUT_EVERY));
             }
             !self.versions.stopped()
         };
@@ -54,15 +57,17 @@ impl Store {
 
     /// It loads for a limited time, since lookups may show meanwhile that other tables are more urgent.
     fn share_out_memory(&self) {
-        let began = Instant::now();
-        let goes_on = |_: &_| began.elapsed() < LOAD_FOR && !self.versions.stopped();
-        let shared_filter_bytes = self.versions.manifest().shared_filter_bytes();
-        self.file_manager
-            .budget
-            .plan(shared_filter_bytes)
-            .into_iter()
-            .take_while(goes_on)
-            .for_each(|grant| grant.carry_out());
+        let (began, shared_filter_bytes) = (Instant::now(), self.versions.manifest().shared_filter_bytes());
+        let (grants, mut idle_bytes) = (self.file_manager.budget.plan(shared_filter_bytes), 0);
+        for grant in grants.iter().take_while(|_| began.elapsed() < LOAD_FOR && !self.versions.stopped()) {
+            if idle_bytes < IDLE_BYTES_PER_ROUND || grant.idle_bytes() == 0 {
+                idle_bytes += grant.idle_bytes();
+                grant.carry_out();
+            }
+        }
+        if !grants.is_empty() {
+            self.versions.map_runs();
+        }
     }
 
     /// Call it while the memtable is empty.

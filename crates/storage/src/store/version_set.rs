@@ -206,6 +206,14 @@ impl VersionSet {
         self.publish(manifest).map(|()| true)
     }
 
+    /// Shows readers the filters that are in memory now, and lets go of the others. It saves nothing.
+    pub fn map_runs(&self) {
+        let _editing = self.editing.lock();
+        let mut manifest = Manifest::clone(&self.manifest());
+        manifest.map_runs();
+        self.manifest.store(Arc::new(manifest));
+    }
+
     /// Runs `read` while no row moves from memory to disk, and no snapshot is installed.
     pub fn hold<T>(&self, read: impl FnOnce(Arc<Manifest>) -> T) -> T {
         let _editing = self.editing.lock();
@@ -238,7 +246,7 @@ impl VersionSet {
     }
 
     /// Saves `manifest`, and then shows it to readers.
-    fn publish(&self, manifest: Manifest) -> Result<(), Error> {
+    fn publish(&self, mut manifest: Manifest) -> Result<(), Error> {
         if self.work.lock().replaced {
             return Err(Error::Replaced);
         }
@@ -251,6 +259,7 @@ impl VersionSet {
         }
         manifest.tables().for_each(|table| table.file.set_listed(true));
         saved?;
+        manifest.map_runs();
         self.manifest.store(Arc::new(manifest));
         Ok(())
     }

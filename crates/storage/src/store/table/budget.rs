@@ -32,8 +32,14 @@ impl Grant {
     /// Does only the part that is quick.
     pub fn load_stored_filter(&self) {
         if self.0.upgrade().is_some_and(|table| table.has_stored_filter()) {
-            Self(self.0.clone(), self.1.min(Residence::List)).carry_out();
+            Self(self.0.clone(), self.1.min(Residence::Filter)).carry_out();
         }
+    }
+
+    /// The memory that it would load for a table which nobody has used of late.
+    pub fn idle_bytes(&self) -> u64 {
+        let idle = self.0.upgrade().filter(|table| !table.is_in_demand());
+        idle.map_or(0, |table| table.bytes_at(self.1).saturating_sub(table.bytes_at(table.residence())))
     }
 
     pub fn carry_out(&self) {

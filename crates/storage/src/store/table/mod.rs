@@ -43,6 +43,7 @@ pub(super) use self::cursor::Cursor;
 use self::damage::Health;
 pub(super) use self::damage::{Diagnosis, Hole, Patch};
 pub(super) use self::file_manager::{FileManager, TableFile, fresh_number};
+pub(super) use self::filter::Filter;
 pub(super) use self::footer::label_of;
 pub use self::footer::{last_filter_word, parity_counterpart};
 use self::hash_index::{BUCKET_BYTES, Bucket};
@@ -181,11 +182,6 @@ impl Table {
         })
     }
 
-    /// Whether it can rule out most keys without a read.
-    pub fn knows_its_keys(&self) -> bool {
-        self.residence() > Residence::OnDisk
-    }
-
     /// The size of its blocks, its hash index and its filter. The padded footer would make small tables look like garbage to compactions.
     pub fn bytes(&self) -> u64 {
         self.metadata.footer.start()
@@ -205,13 +201,11 @@ impl Table {
     /// next, which with a dozen tables to check would be two misses in a row.
     #[inline]
     pub fn prefetch(&self, hash: u64, burst: &mut Burst) {
-        let Resident { filter, buckets, .. } = &**self.resident.load();
-        let home = hash_index::home(hash, self.metadata.buckets) as usize;
+        let buckets = &self.resident.load().buckets;
         if let Some(last) = buckets.len().checked_sub(1) {
+            let home = hash_index::home(hash, self.metadata.buckets) as usize;
             burst.add(buckets, home);
             burst.add(buckets, last.min(home + 1));
-        } else if !filter.is_empty() {
-            burst.add(filter, home);
         }
     }
 
@@ -223,14 +217,11 @@ impl Table {
         mode: ReadMode,
         read: &mut impl FnMut(&[u8]) -> T,
     ) -> Result<Option<T>, LookupError> {
-        self.demand.count_probe(hash);
         let resident = self.resident.load();
+        if resident.buckets.is_empty() && !resident.filter.passes(hash) {
+            return Ok(None);
+        }
         for number in hash_index::path(hash, self.metadata.buckets) {
-            match resident.filter.get(number as usize).filter(|word| !word.may_have(hash)) {
-                Some(word) if word.is_full() => continue,
-                Some(_) => break,
-                None => {}
-            }
             let fetched;
             let bucket = match resident.buckets.get(number as usize) {
                 Some(bucket) => bucket,

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::Table;
 use super::blocks::BlockList;
-use super::filter::{self, WORD_BYTES, Word};
+use super::filter::{self, Filter, WORD_BYTES};
 use super::hash_index::{BUCKET_BYTES, Bucket};
 use crate::Error;
 
@@ -19,9 +19,9 @@ pub(in crate::store) enum Residence {
     OnDisk,
     /// A lookup of a key that it lacks seldom reads anything.
     Filter,
-    /// The filter and the list of blocks.
+    /// The list of blocks too.
     List,
-    /// The hash index and that list. A lookup reads only the block that has its key.
+    /// The hash index too. A lookup reads only the block that has its key.
     Index,
 }
 
@@ -33,8 +33,8 @@ impl Residence {
 #[derive(Default)]
 pub(super) struct Resident {
     pub residence: Residence,
-    /// It has at most one of these.
-    pub filter: Arc<[Word]>,
+    pub filter: Filter,
+    /// The hash index, or nothing.
     pub buckets: Box<[Bucket]>,
     pub list: Option<Arc<BlockList>>,
 }
@@ -50,13 +50,6 @@ pub(super) struct Demand {
 }
 
 impl Demand {
-    #[inline]
-    pub fn count_probe(&self, hash: u64) {
-        if (hash >> 16).is_multiple_of(SAMPLED) {
-            self.probes.fetch_add(SAMPLED, Relaxed);
-        }
-    }
-
     pub fn count_hit(&self) {
         self.hits.fetch_add(1, Relaxed);
     }
@@ -69,6 +62,24 @@ impl Demand {
 }
 
 impl Table {
+    /// Whether a lookup of this hash is among the sample that must call [`count_probe`](Self::count_probe).
+    #[inline]
+    pub fn counts_probe(hash: u64) -> bool {
+        (hash >> 16).is_multiple_of(SAMPLED)
+    }
+
+    pub fn count_probe(&self) {
+        self.demand.probes.fetch_add(SAMPLED, Relaxed);
+    }
+
+    pub(super) fn is_in_demand(&self) -> bool {
+        self.demand.probes.load(Relaxed) + self.demand.hits.load(Relaxed) > 1
+    }
+
+    pub fn filter(&self) -> Filter {
+        self.resident.load().filter.clone()
+    }
+
     pub fn residence(&self) -> Residence {
         self.resident.load().residence
     }
@@ -83,7 +94,7 @@ impl Table {
             Residence::OnDisk => 0,
             Residence::Filter => u64::from(self.metadata.buckets) * WORD_BYTES as u64,
             Residence::List => self.bytes_at(Residence::Filter) + self.list_bytes(),
-            Residence::Index => self.index_bytes() + self.list_bytes(),
+            Residence::Index => self.bytes_at(Residence::List) + self.index_bytes(),
         }
     }
 
@@ -113,13 +124,15 @@ impl Table {
 
     fn load(&self, residence: Residence, old: &Resident) -> Result<Resident, Error> {
         let mut new = Resident { residence, ..Resident::default() };
+        if residence == Residence::Index {
+            new.buckets = self.read_buckets()?;
+        }
         match residence {
             Residence::OnDisk => {}
-            Residence::Index => new.buckets = self.read_buckets()?,
-            _ if old.residence == Residence::Index => new.filter = filter_of(&old.buckets),
-            _ if old.residence != Residence::OnDisk => new.filter = old.filter.clone(),
+            _ if old.filter.is_loaded() => new.filter = old.filter.clone(),
             _ if self.has_stored_filter() => new.filter = self.read_filter()?,
-            _ => new.filter = filter_of(&self.read_buckets()?),
+            Residence::Index => new.filter = Filter::of(&new.buckets),
+            _ => new.filter = Filter::of(&self.read_buckets()?),
         }
         if residence >= Residence::List {
             new.list = Some(self.list()?);
@@ -133,16 +146,12 @@ impl Table {
             == self.bucket_offset(self.metadata.buckets) + filter::stored_bytes(self.metadata.buckets) as u64
     }
 
-    fn read_filter(&self) -> Result<Arc<[Word]>, Error> {
+    fn read_filter(&self) -> Result<Filter, Error> {
         let mut bytes = vec![0; filter::stored_bytes(self.metadata.buckets)];
         self.read_at(&mut bytes, self.bucket_offset(self.metadata.buckets))?;
         filter::unseal(self.metadata.salt, &bytes)
             .ok_or_else(|| self.damaged("its filter fails its checksum".into()))
     }
-}
-
-fn filter_of(buckets: &[Bucket]) -> Arc<[Word]> {
-    buckets.iter().map(Word::of).collect()
 }
 
 impl Drop for Table {

@@ -29,9 +29,7 @@ impl Rig {
         let manifest = self.reader.store.versions.manifest();
         let ask = |(key, record): (&Key, &Record)| {
             assert_eq!(manifest.record(key, self.folder.path()).unwrap().as_ref(), Some(record));
-            let mut tables = 0;
-            manifest.tables_for(key, encoding::key_hash(&key.name, manifest.seed), |_| tables += 1);
-            tables
+            manifest.places(key.section(), &key.name, encoding::key_hash(&key.name, manifest.seed)).count()
         };
         self.model.iter().map(ask).sum::<usize>() < self.model.len() * 11 / 10
     }

@@ -5,7 +5,7 @@ use crate::store::table::{Residence, Table};
 
 const KEYS_IN_FAMILY: usize = 3_000;
 /// Enough for all filters and the hash indexes of one family, and not of two.
-const MEMORY_BYTES: u64 = 40 << 10;
+const MEMORY_BYTES: u64 = 48 << 10;
 /// Enough for the filters of two families, and hardly more.
 const SCARCE_BYTES: u64 = 12 << 10;
 
@@ -30,9 +30,8 @@ impl Rig {
         for key in (0..KEYS_IN_FAMILY).map(|number| member(family, number)) {
             assert_eq!(self.reader.get_uncached(&key).unwrap().as_ref(), Some(&self.model[&key]));
             let hash = encoding::key_hash(&key.name, manifest.seed);
-            manifest.tables_for(&key, hash, |table| {
-                indexed += usize::from(table.residence() == Residence::Index)
-            });
+            let places = manifest.places(key.section(), &key.name, hash);
+            indexed += places.filter(|(_, place)| place.table().residence() == Residence::Index).count();
         }
         assert!(self.reader.census().memory_bytes <= self.memory_bytes);
         indexed > KEYS_IN_FAMILY * 3 / 4

@@ -184,10 +184,7 @@ fn they_are_found_there_through_its_filter() {
     let manifest = rig.reader.store.versions.manifest();
     assert!(manifest.groups(Space::Data.into())[0].has_filter());
     for (key, value) in manifest.runs(Space::Data.into())[0].tables[0].rows(Space::Data.into(), 0).unwrap() {
-        assert_eq!(
-            manifest.value_bytes(Space::Data.into(), ..1, key.prefix, &key.name).unwrap(),
-            Some(value.len())
-        );
+        assert_eq!(manifest.value_bytes(Space::Data.into(), ..1, &key.name).unwrap(), Some(value.len()));
     }
     rig.check();
 }
