@@ -57,10 +57,15 @@ fn the_table_of_waits_has_every_booking_and_agrees_with_the_report() {
 #[test]
 fn a_history_that_outgrows_memory_shows_in_the_report() {
     let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 2);
-    let run =
-        |size| bench(&cluster, &format!("--duration 2s --seed 1 --history {size} --history-shards busiest"));
+    let run = |size| {
+        bench(
+            &cluster,
+            &format!("--duration 2s --seed 1 --history {size} --history-shards busiest --cache 50MB"),
+        )
+    };
     let (empty, full) = (run("0"), run("200MB"));
     assert_eq!(empty["setup"]["history_bytes"], 0);
+    assert_eq!(full["setup"]["cache_bytes"], 50_000_000);
     assert!((200_000_000..200_100_000).contains(&full["setup"]["history_bytes"].as_u64().unwrap()));
     let figure = |shard: usize, name: &str| full["stores"][shard][name].as_u64().unwrap();
     assert!(figure(0, "keys") < 100_000 && figure(1, "keys") > 1_400_000, "{}", full["stores"]);

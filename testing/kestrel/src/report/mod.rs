@@ -92,13 +92,16 @@ impl Report {
             setup.history_bytes.map_or(String::new(), |size| format!(", {} of history", bytes(size)));
         let tokens =
             if setup.tokens_s == 0.0 { String::new() } else { format!(", {} s of tokens", setup.tokens_s) };
+        let cache = setup
+            .cache_bytes
+            .map_or(String::new(), |size| format!(", and {} of cache for each", bytes(size)));
         let data_bytes = setup.archive_bytes + setup.history_bytes.unwrap_or(0);
         let full_size = setup.shards >= 60 && setup.riders >= 40_000_000 && data_bytes >= 2_000_000_000_000;
         let scale = if full_size { "that of the target" } else { "smaller than the target" };
         vec![
             ("scale", format!("{scale} (60 shards, 40 million riders, 2 TB)")),
             ("cluster", format!("{} × {} (shards × replicas), {order}", setup.shards, setup.replicas)),
-            ("hardware", format!("{machines}, {cores}, {memory} of memory ({used} used by nodes)")),
+            ("hardware", format!("{machines}, {cores}, {memory} of memory ({used} used by nodes{cache})")),
             (
                 "delays",
                 format!("{} ms added to each link, {:.2} ms for a sync", setup.delay_ms, setup.sync_ms),

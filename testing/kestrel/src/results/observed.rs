@@ -22,6 +22,9 @@ pub struct Setup {
     pub memory_bytes: u64,
     /// The most that all nodes together had resident.
     pub peak_rss_bytes: u64,
+    /// The bound on each node's share of the page cache, if the run set one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cache_bytes: Option<u64>,
     /// The median time of a sync of the log during the run.
     pub sync_ms: f64,
     /// The delay injected one way on every link.

@@ -14,6 +14,7 @@ mod workers;
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -44,6 +45,8 @@ pub struct Conduct {
     pub waits: Option<PathBuf>,
     /// How long the stores get to work off the loading.
     pub rest: Duration,
+    /// How much of the page cache each node's tables may take. The cluster must be on this machine.
+    pub cache_bytes: Option<u64>,
 }
 
 /// Loads fresh data, offers the traffic, and audits. In a team, only worker 0 gets a report.
@@ -53,6 +56,22 @@ pub fn bench(
     conduct: &Conduct,
     tell: ProgressSink,
 ) -> Result<Option<Report>, Error> {
+    let Some(cache_bytes) = conduct.cache_bytes else { return run(target, plan, conduct, tell) };
+    let Target::Local(cluster) = target else {
+        return Err(Error::Plan("the page cache can be bounded only with --dir".into()));
+    };
+    thread::scope(|scope| {
+        let (running, end) = mpsc::channel::<()>();
+        let goes_on = move |pause| end.recv_timeout(pause) == Err(RecvTimeoutError::Timeout);
+        let bounder = scope.spawn(move || cluster.bound_page_cache(cache_bytes, goes_on));
+        let report = run(target, plan, conduct, tell);
+        drop(running);
+        join(bounder)?;
+        report
+    })
+}
+
+fn run(target: &Target, plan: &Plan, conduct: &Conduct, tell: ProgressSink) -> Result<Option<Report>, Error> {
     plan.validate()?;
     let table = conduct.waits.as_ref().map(File::create).transpose().map_err(Error::Table)?;
     let (cluster, injector) = (target.remote(), injector(target, plan.fault)?);
@@ -102,6 +121,7 @@ pub fn bench(
     observed.events.extend(events.transpose()?.into_iter().flatten());
     observed.setup.riders = railway.rider_count();
     observed.setup.archive_bytes = archive_bytes;
+    observed.setup.cache_bytes = conduct.cache_bytes;
     observed.setup.tokens_s = plan.tokens.as_secs_f64();
 
     let began = Instant::now();

@@ -64,6 +64,9 @@ pub struct Args {
     /// A pause between the loading and the sale, in which the stores finish writing what was loaded
     #[arg(long, value_name = "TIME", value_parser = parse_duration, conflicts_with_all = ["workload", "event"])]
     rest: Option<Duration>,
+    /// Keep each node's tables to this much of the page cache, as on a smaller server. It needs Linux
+    #[arg(long, value_name = "SIZE", conflicts_with_all = ["workload", "event"])]
+    cache: Option<ByteSize>,
     /// Be worker I (from 0) of N that share the run. Give them all the same options; worker 0 reports
     #[arg(long, value_name = "I/N", requires = "gather")]
     worker: Option<Worker>,
@@ -124,7 +127,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         fault,
     };
     let team = args.worker.zip(args.gather).map(|(worker, gather)| Team { worker, gather });
-    let conduct = Conduct { team, waits: args.waits, rest: args.rest.unwrap_or_default() };
+    let conduct = Conduct {
+        team,
+        waits: args.waits,
+        rest: args.rest.unwrap_or_default(),
+        cache_bytes: args.cache.map(|size| size.as_u64()),
+    };
     let target = args.target.find()?;
     match skein_kestrel::bench(&target, &plan, &conduct, &show)? {
         Some(report) => publish(&report, args.json.as_deref(), args.report.as_deref()),
