@@ -47,6 +47,10 @@ EMPTY_STORE
 | Maps of the runs | Share of the node's CPU that finds tables and asks them, at the highest rate | About 16% | About 12% |
 | Lists of blocks are granted | Counted memory with `memory` at 100 MiB, which stands for ten times the size | 150 MB of lists outside it (calculated) | 91.7 MB of the 91.8 allowed |
 
+With 500 MB, 8 MiB and three replicas, a follower that was wiped during the sale made 3.3 read calls a booking, and its peers 5.2 and 5.3. The audit was clean.
+
+The scrub now notes its position after every 256 MiB, and goes on from there after a restart.
+
 The merges' rate now doubles for every four runs above 20, where it lost all limit above 24. No run came to such a backlog with a slow intake, so that gain is unmeasured.
 
 ## The filter follows from the hash index
