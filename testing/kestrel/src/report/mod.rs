@@ -118,7 +118,7 @@ impl StoreReport {
         let (keys, runs) = (plural(status.keys, "key"), plural(status.runs, "run"));
         let [size, index] = [self.bytes, status.index_bytes_on_disk].map(bytes);
         format!(
-            "{node}: {reads:.1} read calls a booking; {size}, {keys}, {runs} ({} with no filter), {index} of index on disk",
+            "{node}: {reads:.1} read calls a booking; {size}, {keys}, {runs} ({} that share no filter), {index} of index on disk",
             status.unfiltered_runs
         )
     }
