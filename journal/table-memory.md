@@ -26,7 +26,7 @@ The old build's rate and read calls were not measured again on this store.
 | --- | --- | --- | --- |
 | Read calls a booking, in the first half minute after a start | 10 to 16 | 2 | 1.4 to 2.4, beside 1.1 to 1.9 on an empty store |
 | The same over ten minutes at 6,500 a second, beside a merge of 33 GB | | 2 | 0.4 |
-| Highest rate, as a share of an empty store's | 35 to 53% | 80% | **51, 78, 78 and 98%**, beside a merge; 46 to 81% in seven runs of earlier builds |
+| Highest rate, as a share of an empty store's | 35 to 53% | 80% | **Not shown to be met:** 46 to 81% in seven pairs of runs of two earlier builds. The last gave 51, 78, 78 and 98%, beside a merge, while other work overloaded the machine and nearly filled its disk. |
 | CPU a booking there, as a multiple of an empty store's | 1.5 to 2.3 | | 1.2 to 2.0 |
 | p99 in those ten minutes | 35 ms | 25 | **Unknown:** 745 ms, beside 563 on an empty store. None of 3.9 million failed. |
 | First commit after a reboot under load | 11 to 16 s, and 13.9 here | 3 s | **3.8 s** at a calmer moment; 9.0 and 11.1 a little earlier, one change before |
