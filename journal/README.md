@@ -194,6 +194,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [The real log and store on a faulty disk](faulty-disk.md)
 - [Full disks](full-disks.md)
 - [Cheaper lookups](lookups.md)
+- [Memory for the tables of a large store](table-memory.md)
 - [What a booking costs below the replica](below-the-replica.md)
 - [Cheaper appliers, which still reach their own verdicts](cheaper-appliers.md)
 - [The log on disk, and sharing a disk](log-on-disk.md)

@@ -34,7 +34,7 @@ The old build's rate and read calls were not measured again on this store.
 | Times that each byte was written while loading | 2.0 to 2.9 | 3.2 | 2.5 |
 | A cold `SCAN`: read calls; ms | 1,300; 126 to 151 (here) | 500 | 113 to 181; 24 to 113 |
 
-EMPTY_STORE
+An empty store's CPU a booking has not been compared on a quiet machine.
 
 ## Each change by itself
 
