@@ -23,6 +23,7 @@ mod hash_index;
 mod parity;
 mod resident;
 mod scan;
+mod spans;
 mod spares;
 #[cfg(test)]
 mod tests;
