@@ -71,6 +71,44 @@ Two patterns had become 30 to 90 times slower when [the code that raced the 2 s]
   no write goes to an empty queue. It took 50 lines, where the deleted code had 175. Pops of different keys, `BLMOVE` and `XREAD` still take their own rounds.
 - **A pipeline that is behind passes `CLIENT` and `INFO` again,** as in 0.3.0, but only those subcommands that are known to bear on no data.
 
+## Measurements
+
+These are rough. Each is one run of a second, with a build that is only partly optimised, three nodes on one disk, and a shared machine whose load average was 100 or more. Valkey ran there too, with `appendfsync always`.
+The "before" figures in the text above come from other runs. A client sends 100 at a time and waits for all of them.
+
+| One connection, no delay | Valkey, a second | Skein, a second | Gap | Aim |
+| --- | --- | --- | --- | --- |
+| Sales with tokens, any train | 19,528 | 4,728 | 4.1 | 5 |
+| Sales with tokens, one train | 17,000 | 2,881 | 5.9 | 5 |
+| `LMOVE` | 82,000 | 15,361 | 5.3 | 15 |
+| A script, then `GET` | 98,000 | 5,787 | 17 | 15 |
+| Scripts | 120,000 | 6,277 | 19 | 15 |
+| `GET` | 411,000 | 13,473 | 30 | 15 |
+| A rate limiter | 40,000 | 263 | 151 | 15 |
+| `PTTL` | 441,000 | 1,873 | 235 | 15 |
+| `TTL` | 289,000 | 989 | 292 | 15 |
+
+The aim on 1 ms links was 5,000 sales a second on one connection. These runs did not reach it.
+
+| Sales a second, 1 ms links | 1 connection | 4 | 16 |
+| --- | --- | --- | --- |
+| Any train | 3,525 | | |
+| One train | 4,497 | 6,267 | 9,044 |
+| Five trains | | 5,537 | |
+| Uneven trains | 3,671 | 4,776 | 1,443 |
+| A tenth declined | 2,023 | 2,679 | |
+| Two legs | | 90 | |
+
+On those links 1,000 pipelined `BLPOP`s took 0.09 s, and 1,000 pairs of `SET` and `CLIENT ID` 0.18 s.
+
+## What stands in the way
+
+- **Pipelines that read lifetimes on several shards are no faster than before.** A connection's reads take effect in order, and two shards' clocks cannot be compared more closely than a message's delay. So each change of shard takes a round.
+  That is the `TTL`, `PTTL` and limiter rows. We know no cure that keeps the promise.
+- **A batch that only reads takes two rounds,** one to fetch and one to check.
+- **Several connections whose sales each need two hot shards fall back to single sales.** That is a journey of two legs, or a drawn seat that is written on another shard. Such a member fits no share, and a batch takes no loans.
+- **A batch of under 32 members has no shares.** Many connections with shallow pipelines on several hot trains gain little.
+
 ## What went wrong on the way
 
 - **A batch whose last member raised an error started however late.** The frontend spares a write that is bound to fail the check of its age, and looked only at the last step. Four of the first 60 seeds with sales found it.
