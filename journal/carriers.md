@@ -68,7 +68,8 @@ Two-core virtual machines, with the variants in shuffled slices of one run, abou
 
 ## Predicting it on one machine
 
-`scripts/packets` runs a fifth of the target, with links as sparse and rounds as full, and reads the kernel's counts. It needs a quiet machine, or leaders move while it counts.
+`scripts/packets` runs a fifth of the target, with links as sparse and rounds as full, and reads the kernel's counts. Without carriers it gave 14,200 packets at a leader and 16,500 at the busiest, where the real servers had 15,300 and 17,400.
+But it needs a quiet machine, and has only run on an overloaded one. There leaders moved while it counted, and little was carried, presumably because stalling followers are shunned. So **it has not been shown to predict the carriers' gain.**
 
 `skein-lab fleet` now queues each packet at both ends' tunnels, and has noisy generators. At 30 shards and 35 µs a packet it gave a median of 14.7 and a p99 of 33 without carriers, where the real servers had 14.3 and 41.
 At 50 µs its busiest leader collapses, which a real one does not, because real packets get cheaper as they queue. It has no throttling.

@@ -54,7 +54,6 @@ mod waiters;
 mod warming;
 
 pub use admission::{Admission, TURN_REQUESTS};
-pub use carrying::PacketBudget;
 pub use effect::{Effect, Event, Heard, ScanChunk, Ticket};
 pub use fetch::{Fetch, Fetched};
 pub use group::Finding;
@@ -66,7 +65,7 @@ pub use prepared::Prepared;
 pub use refusal::Refusal;
 pub use replica::{Command, Input, Readings, Replica, TurnEnd, take_turn};
 pub use running::Running;
-pub use settings::{Limits, Settings, Timing};
+pub use settings::{Limits, PacketBudget, Settings, Timing};
 pub use skein_format::*;
 pub use skein_multicast::{Tally, Term, Testimony};
 pub use status::{Shortfall, Stall, Status, Waiting};

@@ -1,5 +1,6 @@
 //! The cluster's shape, its timers and its limits.
 
+use serde::Deserialize;
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES};
 use skein_data::script::RunScripts;
 use skein_data::{Budget, MapChanges, ShardId, SlotMap};
@@ -52,7 +53,7 @@ pub struct Settings {
     /// is off, for it adds a message delay to a quiet commit, and `retry_us` to an idle shard's failover. See `journal/a-thousand-nodes.md`.
     pub spares_links: bool,
     /// Beyond this a leader has its followers carry packets. `None` where nodes share machines, since that only adds to their work.
-    pub packet_budget: Option<crate::PacketBudget>,
+    pub packet_budget: Option<PacketBudget>,
     /// Which transactions wait for one another.
     pub order: skein_format::Order,
     /// How long tokens are kept.
@@ -105,6 +106,24 @@ impl Settings {
 
     pub(crate) fn majority(&self) -> usize {
         usize::from(self.replicas) / 2 + 1
+    }
+}
+
+/// How many packets a second a leader may send to other shards before its followers carry some.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
+#[serde(deny_unknown_fields)]
+pub struct PacketBudget {
+    /// Beyond this they carry those that no client waits for.
+    pub all: u32,
+    /// If those that clients wait for exceed this, they carry twice the excess.
+    pub urgent: u32,
+}
+
+impl PacketBudget {
+    /// That of a node which has a machine with so many cores to itself. On two cores, the main job's ordinary leaders exceed only the
+    /// first limit, and its busiest both.
+    pub fn of_cores(cores: u32) -> Self {
+        Self { all: cores.saturating_mul(1_000), urgent: cores.saturating_mul(1_600) }
     }
 }
 

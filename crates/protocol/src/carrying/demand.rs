@@ -2,9 +2,9 @@
 //!
 //! It receives about as many. Carriers do not change this count, so relief does not switch itself off.
 
-use serde::Deserialize;
 use skein_data::ShardId;
 
+use crate::PacketBudget;
 use crate::context::Context;
 
 /// The rates are renewed this many times in a `quorum_us`.
@@ -12,24 +12,6 @@ const SPANS_PER_QUORUM: u64 = 8;
 
 /// A leader is impatient if something has waited for more than one in this many of the outcomes that others' clients have asked for.
 const OUTCOMES_PER_AWAITED: u32 = 32;
-
-/// How many packets a second a leader may send to other shards before its followers carry some.
-#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
-#[serde(deny_unknown_fields)]
-pub struct PacketBudget {
-    /// Beyond this they carry those that no client waits for.
-    pub all: u32,
-    /// If those that clients wait for exceed this, they carry twice the excess.
-    pub urgent: u32,
-}
-
-impl PacketBudget {
-    /// That of a node which has a machine with so many cores to itself. On two cores, the main job's ordinary leaders exceed only the
-    /// first limit, and its busiest both.
-    pub fn of_cores(cores: u32) -> Self {
-        Self { all: cores.saturating_mul(1_000), urgent: cores.saturating_mul(1_600) }
-    }
-}
 
 /// Of the transactions of other delegates that have become final at this leader, how many there were, and how many mattered at once.
 #[derive(Clone, Copy, Debug, Default)]

@@ -25,12 +25,11 @@ use skein_data::{Level, Map};
 
 use self::demand::Demand;
 pub(crate) use self::demand::Outcomes;
-pub use self::demand::PacketBudget;
 use self::followers::Followers;
 pub(crate) use self::followers::Rounds;
 use self::partner::{Partner, Urgency, asks_again};
 use crate::context::Context;
-use crate::{Carriers, Effect, MAX_REPLICAS, Mark, Message, NodeId, Parcel, Trip};
+use crate::{Carriers, Effect, MAX_REPLICAS, Mark, Message, NodeId, PacketBudget, Parcel, Trip};
 
 /// For how many `quorum_us` two nodes do without carriers once a parcel has gone missing.
 const DIRECT_QUORUMS: u64 = 2;

@@ -297,7 +297,8 @@ impl Replica {
         self.cx.pacing.on_turn(self.delegate.requests(), self.cx.now_us);
         let gossip_us = self.gossip.flush(&mut self.cx);
         let outcomes = self.scheduler.as_mut().map(|scheduler| std::mem::take(&mut scheduler.outcomes));
-        let carrying_us = self.carrying.dispatch(self.group.rounds().zip(outcomes), &mut self.cx);
+        let rounds = self.group.start().map(|_| self.group.leader().rounds());
+        let carrying_us = self.carrying.dispatch(rounds.zip(outcomes), &mut self.cx);
         let needs_sweeping = self.delegate.needs_sweeping()
             || self.mover.is_busy()
             || self.directory.is_watching()

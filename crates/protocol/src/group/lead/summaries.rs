@@ -9,6 +9,11 @@ use crate::group::{Group, Phase};
 use crate::{Evidence, Index, NodeId, QuorumAck};
 
 impl Leader {
+    /// How far its rounds have come.
+    pub fn rounds(&self) -> Rounds {
+        Rounds { sent: self.round, acked: self.replicas.map(|replica| replica.round) }
+    }
+
     /// Arranges for `listeners` to learn when a majority holds `needed`, which must have been reserved before.
     pub fn promise_summary(&mut self, needed: QuorumAck, listeners: &[NodeId]) {
         if needed.index > self.sent {
@@ -33,12 +38,6 @@ impl Group {
     /// Whether its last round was busy, and so the next is likely to be.
     pub fn is_busy(&self) -> bool {
         matches!(&self.phase, Phase::Leader(leader) if leader.busy)
-    }
-
-    /// How far its rounds have come, if it leads.
-    pub fn rounds(&self) -> Option<Rounds> {
-        let Phase::Leader(leader) = &self.phase else { return None };
-        Some(Rounds { sent: leader.round, acked: leader.replicas.map(|replica| replica.round) })
     }
 
     /// Whether `listener` is yet to hear from this leader that the block at `index` is saved.
