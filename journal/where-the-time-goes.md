@@ -1,6 +1,6 @@
 # Where does a booking's time go on 180 servers?
 
-Status: measured. The leaders' machines run into a quota of CPU that no counter of theirs names, and the generators' hosts set most of the remaining tail.
+Status: measured. Servers of three cores held 157,000 a second twice without faults. Servers of two cores did not hold it in any run.
 
 The main job had missed its bound on 180 two-core servers for three rounds, with twice the [null relay's](null-relay.md) waits. Nobody knew where the other half went.
 
@@ -135,3 +135,43 @@ The generators had two cores, and before each run `--generators` chose the 26 of
 - **Skein's median is now the relay's.** The busiest leader used 1.7 cores, and its shard's median was 16 to 17.
 - **The run with faults missed before its first fault.** All three machines of another shard lost over a core to their hosts, and so nearly did two generators. Those had 86% of the slowest 1%.
 - The shard committed again 136 ms after the kill, and 166 after the pause. The affected bookings had a p99 of 235 and 225, and the bystanders of 63 and 46. So the rate holds there only without faults, as far as was shown.
+
+## Servers of two cores
+
+This is a plain release build of 4e29ad7b, which adds the compiler's profile, pacing by load and the choice of leaders by steal. **No run held.** Every audit was clean.
+
+The first cluster came with an older processor, on which a packet cost about 76 µs and not 54. I gave it back after two runs. The second had the usual processor, and the noisiest hosts of the day:
+they took 0.40 of a core from a follower, against 0.24 in the first table.
+
+| Cluster | Run | Offered | Unanswered | Median | p99 | The busiest shard's median |
+| --- | --- | --- | --- | --- | --- | --- |
+| Older | The relay with work, 4 s | 157,000 | | 20.8 | 70 | 33 |
+| | 60 s, with 28 generators of 38 | 157,000 | 0 | 22.9 | 155 | 67 |
+| | 48 s in slices, with a million riders: as built | 157,000 | 0 | 20.7 | 70 | 51 |
+| | Without pacing by load | | | 21.2 | 70 | 49 |
+| | Carrying only unawaited votes | | | 21.8 | 78 | 59 |
+| | **Without carriers** | | | **27.6** | 85 | 65 |
+| Noisy | The relay with work, 4 s | 157,000 | | 18.3 | 451 | 24 |
+| | 60 s, with 26 generators of 34 | 157,000 | 0 | 22.3 | 113 | 48 |
+| | 60 s; the busiest leader is killed, and its successor later paused | 157,000 | 3 | 22.7 | 141 | 49 |
+| | 35 s with 2 million riders; a zone is killed after 10 | 157,000 | 149 | 31.5 | 340 | 36 |
+| | 60 s, with 22 generators | 105,000 | 0 | 16.7 | 103 | 19 |
+| | The relay with work, 3 s | 157,000 | | 16.7 | 120 | 23 |
+
+- **Skein's median is now 1.1 to 1.3 times the relay's,** where it was 1.5 to 1.7. On the older machines, whose hosts were quiet, carriers cut the share over 50 ms from 9.3% to 3.4%.
+- **The relay missed the bound on both clusters,** so they cannot show whether Skein can meet it. Its p99 rests on a few seconds. Its slices also had the same order each time, so its first second may have counted against one variant.
+- **The kill and the pause.** The shard committed again after 183 and 221 ms. The affected bookings had a p99 of 530 and 359, and the bystanders of 106 and 64, which is no worse than at other times.
+- **The zone.** Its 20 leaders were replaced within 252 ms. But the median rose from 22 to 37 and stayed there, where [an earlier run](full-scale.md) without carriers, on calmer hosts, had recovered.
+  A shard then waits for its one follower, however bad, and that follower also carries. I did not separate the two.
+- **At 105,000,** one shard whose three hosts were all bad was in 61% of the slowest 1%. Two generators caused 36%.
+
+Three runs without faults, the kill and the pause in separate runs, and rates above 157,000 were planned for two cores. The budget for machines ran out first.
+
+## What stands in the way
+
+| | The measurement | What might cure it |
+| --- | --- | --- |
+| The busiest leader is at its quota | Its cores stop for 90 to 140 ms a second, and 46 to 69% of its bookings are over 50 ms. That alone is 2 to 3% of all, where 1% is allowed. On three cores it is 2.5% of its own | A third core. Or followers that serve its clients: its frontend takes 0.2 of a core |
+| Every leader is close to it | 1.2 to 1.3 cores are busy. The tunnels' pings double the share of slow bookings for a sixth of the time | The star around the delegate. In the relay it has a sixth fewer packets at a leader, and had the lower p99 in all nine runs: 25 to 53, against 38 to 451. Mind the order of those slices |
+| A generator cannot leave a bad host | Generators caused 1 to 63% of the slowest 1%, and typically a third | Nothing in Skein. It takes quiet hosts |
+| Nor can a shard whose three hosts are bad | One such shard spoiled two runs | Moving a replica to a spare machine |
