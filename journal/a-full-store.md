@@ -74,6 +74,6 @@ Both were tried only at a small size. With 100 MB of history and 360,000 tokens,
 ## Not built
 
 - **A bound on the page cache** came later, as `--cache`. These read calls were all served from the cache. It drops each table once for every so many bytes that the node reads or writes, which needs no root and
-  no count of cached pages. That is harsher than the kernel's own choice, so a memory cgroup is the better tool where one can be had.
+  no count of cached pages. That is harsher than the kernel's own choice, so a memory cgroup is the better tool where one can be had. With a bound of 100 MB and 400 MB of history, 70 MB were cached at most, and about 30 during the sale.
 - **A slow volume.**
 - **Tokens that expire during the sale.** A token is kept for an hour after its outcome, so a client cannot age one. `--tokens` loads their number, with shorter saved replies than a booking's.

@@ -34,7 +34,8 @@ The old build's rate and read calls were not measured again on this store.
 | Times that each byte was written while loading | 2.0 to 2.9 | 3.2 | 2.5 |
 | A cold `SCAN`: read calls; ms | 1,300; 126 to 151 (here) | 500 | 113 to 181; 24 to 113 |
 
-An empty store's CPU a booking has not been compared on a quiet machine.
+An empty store costs the same, within an error of about 2%. Two nodes, without and with all these changes, took 15,000 bookings a second on the same four cores at the same time, five times for 10 s.
+They used 62.5 and 62.7 µs a booking on average. The differences were +0.6, +0.4, −0.8, +3.8 and −2.9 µs.
 
 ## Each change by itself
 
