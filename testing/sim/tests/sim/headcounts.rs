@@ -95,6 +95,9 @@ fn every_node_counts_for_all_in_commands_blocks_and_scripts() -> TestResult {
             // The leader of the key does not know that channel.
             (&script("return call('INCR', '{b}m') * 0 + call('PUBSUB', 'NUMSUB', 'c')[2]"), ":1"),
             // The leader runs this one again, and makes the block's own steps anew.
+            ("SET {b}k 7", "+OK"),
+            (&format!("MULTI; {}; PUBLISH b m; EXEC", script("return call('INCR', '{b}k')")), "*2 :8 :5"),
+            // This one shares a batch with the write before it.
             (
                 &format!("SET {{b}}n 7; MULTI; {}; PUBLISH b m; EXEC", script("return call('INCR', '{b}n')")),
                 "*2 :8 :5",
