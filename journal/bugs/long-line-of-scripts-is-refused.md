@@ -17,7 +17,7 @@ None. [Fewer scripts need turns now, and turns no longer hold each other up](../
 
 ## Test
 
-`nor_is_it_on_slow_links` and `nor_is_it_on_links_of_three_milliseconds` in `testing/sim/tests/sim/job_queues.rs` are expected to fail.
+`nor_is_it_on_slow_links` and `nor_is_it_on_links_of_four_milliseconds` in `testing/sim/tests/sim/job_queues.rs` are expected to fail.
 
 ## Cost
 

@@ -39,6 +39,8 @@ pub struct PreparedPart {
 enum Note {
     /// The transaction is shared by the units of a pipeline. A [vote](Packed::with_vote) may follow.
     Shared(Sharing),
+    /// Its decider takes [loans](crate::Loan). It needs level 4.
+    Lendable,
 }
 
 /// The parts that a run of a script has left for the other shards. A later run may replace it only if its own [fit](skein_data::script::fits) them.
@@ -178,7 +180,22 @@ impl PreparedPart {
     /// See [`set_sharing`](Self::set_sharing).
     #[inline]
     pub fn sharing(&self) -> Option<&Sharing> {
-        self.note.as_deref().map(|Note::Shared(sharing)| sharing)
+        if let Note::Shared(sharing) = self.note.as_deref()? { Some(sharing) } else { None }
+    }
+
+    /// Says that its [decider](Self::decider) takes loans, unless it is shared.
+    pub fn allow_loans(&mut self) {
+        if self.note.is_none() {
+            let mut bytes = self.packed().0.to_vec();
+            crate::encode(&Note::Lendable, &mut bytes);
+            (self.note, self.packed) = (Some(Note::Lendable.into()), Packed(bytes.into()).into());
+        }
+    }
+
+    /// The shard to which its own may lend its keys.
+    #[inline]
+    pub fn borrower(&self) -> Option<ShardId> {
+        self.decider.filter(|_| matches!(self.note.as_deref(), Some(Note::Lendable)))
     }
 
     /// Whether its shard may withdraw some of it.

@@ -47,18 +47,18 @@ pub enum Learned<V, N> {
     Final(Timestamp),
     /// Every destination's grant counts, but some have yet to vote. This is the greatest of the other shards' notes.
     LockedEverywhere(Option<N>),
-    /// Every other destination's grant counts, and the learner's own shard has given none; see [`Learner::others_votes`].
+    /// Every other destination's grant or loan counts, and the learner's own shard has given none; see [`Learner::others_votes`].
     OwnIsLast,
     /// Every destination's vote counts. They are in the order of their shards.
     Decided(Timestamp, SmallVec<[V; 2]>),
 }
 
-/// Collects the evidence that reaches one node. `V` is a vote, `N` is the note in a [`Grant`], and `O` is what comes with a grant
-/// that is ahead of its vote.
+/// Collects the evidence that reaches one node. `V` is a vote, `N` is the note in a [`Grant`], `O` is what comes with a grant
+/// that is ahead of its vote, and `L` is a [loan](Self::hear_loan).
 #[derive(Clone, Debug)]
-pub struct Learner<V, N, O = ()> {
+pub struct Learner<V, N, O = (), L = ()> {
     own: ShardId,
-    transactions: Map<TxnId, Evidence<V, N, O>>,
+    transactions: Map<TxnId, Evidence<V, N, O, L>>,
     shards: PerShard<ShardAcks>,
     learned: VecDeque<(TxnId, Learned<V, N>)>,
 }
@@ -73,9 +73,9 @@ struct ShardAcks {
 
 /// What has been heard of one transaction.
 #[derive(Clone, Debug)]
-struct Evidence<V, N, O> {
+struct Evidence<V, N, O, L> {
     /// One for each destination that has been heard, in the order of the shards.
-    sides: Vec<Side<V, N, O>>,
+    sides: Vec<Side<V, N, O, L>>,
     /// The number of destinations, once any proposal has said it.
     destinations: usize,
     /// The largest proposal. It is `None` until every destination has made one.
@@ -96,15 +96,27 @@ enum Acks {
 }
 
 #[derive(Clone, Debug)]
-struct Side<V, N, O> {
+struct Side<V, N, O, L> {
     shard: ShardId,
     /// The one with the highest ballot.
     proposal: Option<Proposal>,
     grant: Option<(Grant<N>, O)>,
     vote: Option<(Grant<N>, V)>,
+    loan: Option<Box<(Grant<N>, L)>>,
 }
 
-impl<V, N: Copy + Ord, O> Learner<V, N, O> {
+/// What counts of all that another destination has said.
+#[derive(Clone, Copy, Debug)]
+pub struct Said<'a, V, O, L> {
+    /// Its vote.
+    pub vote: Option<&'a V>,
+    /// What came with its grant.
+    pub offer: Option<&'a O>,
+    /// Its last loan.
+    pub loan: Option<&'a L>,
+}
+
+impl<V, N: Copy + Ord, O, L> Learner<V, N, O, L> {
     /// For a node of the shard `own`, in a cluster whose shards have `replicas` each.
     pub fn new(own: ShardId, replicas: u8) -> Self {
         let shards = PerShard::new(ShardAcks { quorum: Quorum::new(replicas), waiting: Vec::new() });
@@ -148,6 +160,17 @@ impl<V, N: Copy + Ord, O> Learner<V, N, O> {
         let (largest, side) = (txn.largest, txn.side(from));
         if side.grant.as_ref().is_none_or(|(old, _)| grant.replaces(old, largest)) {
             side.grant = Some((grant, offer));
+            self.conclude(id);
+        }
+    }
+
+    /// Takes a leader's word to this learner's shard alone, which may decide on it. That leader may not have granted the lock, so nothing
+    /// else follows from it.
+    pub fn hear_loan(&mut self, id: TxnId, from: ShardId, grant: Grant<N>, loan: L, now_us: u64) {
+        let txn = self.evidence(id, now_us);
+        let (largest, side) = (txn.largest, txn.side(from));
+        if side.loan.as_deref().is_none_or(|(old, _)| grant.replaces(old, largest)) {
+            side.loan = Some(Box::new((grant, loan)));
             self.conclude(id);
         }
     }
@@ -232,17 +255,22 @@ impl<V, N: Copy + Ord, O> Learner<V, N, O> {
         }
     }
 
-    /// The votes of the other destinations, or else what came with their grants. It is `None` unless
-    /// `timestamp` is final, and all their grants count. A leader that has never voted may then decide in its log.
+    /// What the other destinations have said. It is `None` unless `timestamp` is final, and a grant or a loan of each counts.
+    /// A leader that has never voted may then decide in its log.
     pub fn others_votes(
         &self,
         id: TxnId,
         timestamp: Timestamp,
-    ) -> Option<impl Iterator<Item = Result<&V, &O>>> {
+    ) -> Option<impl Iterator<Item = Said<'_, V, O, L>>> {
         let txn = self.transactions.get(&id).filter(|txn| txn.acks == Acks::Complete)?;
-        let votes = txn.sides.iter().filter(|side| side.shard != self.own).filter_map(move |side| {
-            let vote = side.vote.as_ref().filter(|(grant, _)| side.counts(grant, timestamp));
-            vote.map(|(_, vote)| Ok(vote)).or(side.grant.as_ref().map(|(_, offer)| Err(offer)))
+        let votes = txn.sides.iter().filter(|side| side.shard != self.own).map(move |side| Said {
+            vote: side.vote.as_ref().filter(|(grant, _)| side.counts(grant, timestamp)).map(|(_, vote)| vote),
+            offer: side
+                .grant
+                .as_ref()
+                .filter(|(lock, _)| side.counts(lock, timestamp))
+                .map(|(_, offer)| offer),
+            loan: side.loan(timestamp),
         });
         txn.others_have_granted(self.own, timestamp).then_some(votes)
     }
@@ -270,7 +298,7 @@ impl<V, N: Copy + Ord, O> Learner<V, N, O> {
         self.transactions.get(&id)?.sides.iter().find(|side| side.shard == shard)?.proposal
     }
 
-    fn evidence(&mut self, id: TxnId, now_us: u64) -> &mut Evidence<V, N, O> {
+    fn evidence(&mut self, id: TxnId, now_us: u64) -> &mut Evidence<V, N, O, L> {
         let nothing = || Evidence {
             sides: Vec::with_capacity(3),
             destinations: 0,
@@ -298,14 +326,16 @@ impl<V, N: Copy + Ord, O> Learner<V, N, O> {
     }
 }
 
-impl<V, N: Copy, O> Evidence<V, N, O> {
+impl<V, N: Copy, O, L> Evidence<V, N, O, L> {
     fn others_have_granted(&self, own: ShardId, timestamp: Timestamp) -> bool {
-        self.sides.iter().all(|side| side.shard == own || side.note(timestamp).is_some())
+        self.sides
+            .iter()
+            .all(|side| side.shard == own || side.note(timestamp).is_some() || side.loan(timestamp).is_some())
     }
 
-    fn side(&mut self, shard: ShardId) -> &mut Side<V, N, O> {
+    fn side(&mut self, shard: ShardId) -> &mut Side<V, N, O, L> {
         let at = self.sides.binary_search_by_key(&shard, |side| side.shard).unwrap_or_else(|at| {
-            self.sides.insert(at, Side { shard, proposal: None, grant: None, vote: None });
+            self.sides.insert(at, Side { shard, proposal: None, grant: None, vote: None, loan: None });
             at
         });
         &mut self.sides[at]
@@ -317,10 +347,14 @@ impl<V, N: Copy, O> Evidence<V, N, O> {
     }
 }
 
-impl<V, N: Copy, O> Side<V, N, O> {
+impl<V, N: Copy, O, L> Side<V, N, O, L> {
     /// A vote or a grant counts if it is for the final timestamp, and from the leader whose proposal a majority has acked.
     fn counts(&self, grant: &Grant<N>, timestamp: Timestamp) -> bool {
         self.proposal.is_some_and(|proposal| grant.ballot == proposal.ballot) && grant.timestamp == timestamp
+    }
+
+    fn loan(&self, timestamp: Timestamp) -> Option<&L> {
+        self.loan.as_deref().filter(|(lent, _)| self.counts(lent, timestamp)).map(|(_, loan)| loan)
     }
 
     /// The note of its vote or else of its grant, if either counts.

@@ -91,6 +91,6 @@ mod quorum;
 mod witness;
 
 pub use leader::{Duty, Leader, Phase, Progress, Step};
-pub use learner::{Grant, Learned, Learner, Proposal};
+pub use learner::{Grant, Learned, Learner, Proposal, Said};
 pub use quorum::majority_of;
 pub use witness::{Tally, Term, Testimony};

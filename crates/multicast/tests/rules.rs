@@ -83,7 +83,7 @@ fn a_vote_counts_only_for_the_final_timestamp_and_the_proposals_ballot() {
 #[test]
 fn the_last_shard_is_shown_only_the_votes_that_count() {
     let shown = |learner: &Learner| {
-        learner.others_votes(id(), HIGH).map(|it| Vec::from_iter(it.map(|vote| vote.ok().copied())))
+        learner.others_votes(id(), HIGH).map(|it| Vec::from_iter(it.map(|said| said.vote.copied())))
     };
     let mut learner = learner(&[0]);
     learner.hear_vote(id(), 1, grant(1, LOW, 0), 'x', 10);

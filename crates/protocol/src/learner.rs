@@ -5,15 +5,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use skein_data::{ShardId, Timestamp, Verdict};
-use skein_multicast::{self as multicast, Grant};
+use skein_multicast::{self as multicast, Grant, Said};
 use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::routing::LogWatch;
 use crate::warming::pop_rewinding;
 use crate::{
-    Ack, Ballot, Dating, Decision, Event, Evidence, Fate, NodeId, Offer, Outcome, Proposal, QuorumAck, TxnId,
-    Validity, Vote,
+    Ack, Ballot, Dating, Decision, Event, Evidence, Fate, Loan, NodeId, Offer, Outcome, Proposal, QuorumAck,
+    TxnId, Validity, Vote,
 };
 
 /// Evidence that has not changed for this long is dropped. A leader that still needs it gets it again with a status
@@ -33,8 +33,8 @@ pub(crate) enum Learned {
 
 /// What all the other shards have said of a transaction.
 pub(crate) enum Others {
-    /// Their votes or offers count, and these are their verdicts.
-    Voted(SmallVec<[Verdict; 2]>),
+    /// Their votes, offers or loans count. These are their verdicts, each with the loan that it comes from.
+    Voted(SmallVec<[(Verdict, Option<Arc<Loan>>); 2]>),
     /// The outcome must come from votes: one shard waits for this one's lock, or has been through an unsafe recovery.
     NeedVote,
 }
@@ -42,7 +42,7 @@ pub(crate) enum Others {
 #[derive(Clone, Debug)]
 pub(crate) struct Learner {
     /// A vote is a verdict, and whether it [spans origins](Vote::spans_origins).
-    multicast: multicast::Learner<(Verdict, bool), Dating, Option<Box<Offer>>>,
+    multicast: multicast::Learner<(Verdict, bool), Dating, Option<Box<Offer>>, Arc<Loan>>,
     learned: VecDeque<(TxnId, Learned)>,
     pub logs: LogWatch,
 }
@@ -74,19 +74,28 @@ impl Learner {
         self.multicast.held(shard)
     }
 
-    /// `None` until `timestamp` is final, and every other shard has granted its lock for that.
+    /// `None` until `timestamp` is final, and every other shard has granted its lock for that, or has made a loan that `can_be_taken`.
     pub fn others(
         &self,
         id: TxnId,
         timestamp: Timestamp,
         mut is_valid: impl FnMut(Validity) -> bool,
+        mut can_be_taken: impl FnMut(&Loan) -> bool,
     ) -> Option<Others> {
-        let verdict = |said: Result<&(Verdict, bool), &Option<Box<Offer>>>| match said {
-            Ok((verdict, spans_origins)) => (!spans_origins).then(|| verdict.clone()),
-            Err(offer) => Some(offer.as_ref().filter(|offer| is_valid(offer.validity))?.verdict.clone()),
-        };
-        let verdicts: Option<_> = self.multicast.others_votes(id, timestamp)?.map(verdict).collect();
-        Some(verdicts.map_or(Others::NeedVote, Others::Voted))
+        let (mut verdicts, mut is_whole) = (SmallVec::new(), true);
+        for Said { vote, offer, loan } in self.multicast.others_votes(id, timestamp)? {
+            let loan = loan.filter(|loan| loan.validity.is_none_or(&mut is_valid) && can_be_taken(loan));
+            match (loan, vote, offer) {
+                (Some(loan), ..) => verdicts.push((loan.verdict.clone(), Some(loan.clone()))),
+                (_, Some((verdict, false)), _) => verdicts.push((verdict.clone(), None)),
+                (_, None, Some(Some(offer))) if is_valid(offer.validity) => {
+                    verdicts.push((offer.verdict.clone(), None))
+                }
+                (_, None, None) => is_whole = false,
+                _ => return Some(Others::NeedVote),
+            }
+        }
+        is_whole.then_some(Others::Voted(verdicts))
     }
 
     /// See [`multicast::Learner::expects_grants`].
@@ -123,6 +132,10 @@ impl Learner {
             }
             Evidence::Locked(id, ballot, timestamp, note, offer) => {
                 self.multicast.hear_grant(id, from, Grant { ballot, timestamp, note }, offer, cx.now_us);
+            }
+            Evidence::Loan(loan) => {
+                let grant = Grant { ballot: loan.ballot, timestamp: loan.timestamp, note: Dating::Unneeded };
+                self.multicast.hear_loan(loan.id, from, grant, loan, cx.now_us);
             }
             Evidence::QuorumAck(held) => {
                 let rechecked = self.multicast.hear_held(from, held);

@@ -213,4 +213,10 @@ marks! {
     ParcelResent,
     /// A node stopped using carriers with another, because a message between them may have been lost.
     WentDirect,
+    /// A leader lent a script's keys to its decider.
+    Lent,
+    /// It did so while earlier scripts had yet to be delivered at those keys.
+    LentAhead,
+    /// A decider delivered a script on such a loan.
+    ChainFollowed,
 }

@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(long, group = "which", value_name = "A..B", value_parser = parse_range)]
     seeds: Option<Range<u64>>,
     /// Simulate load: steady traffic and one fault, after which the backlog must drain in time. The families are
-    /// transfers (the default), large, hot-key, crowd and scripts
+    /// transfers (the default), large, hot-key, crowd, scripts and old-scripts
     #[arg(long, conflicts_with_all = ["trace", "reach_all"], value_name = "FAMILY")]
     #[arg(num_args = 0..=1, default_missing_value = "transfers", value_parser = parse_family)]
     load: Option<(&'static str, Family)>,

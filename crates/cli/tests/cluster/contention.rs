@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, Target};
-use skein_kestrel::event::{self, Draw, Mortal, Plan, Report};
+use skein_kestrel::event::{self, Draw, Mortal, Place, Plan, Report};
 
 use crate::harness::{Cluster, skein, succeeds};
 
@@ -58,6 +58,15 @@ fn totals_stay_exact_while_leaders_on_either_side_are_killed_and_paused() {
     let with_turns = Plan { lifetimes: vec![Mortal::Wallets], ..plan(Draw::TwoCounters, 5) };
     for plan in [plan(Draw::TicketNumber, 5), plan(Draw::BestSeat, 5), plan(Draw::Outbox, 5), with_turns] {
         sell(&cluster, &plan, || pause_and_kill_leaders(&cluster));
+    }
+}
+
+#[test]
+fn so_do_the_copies_of_tickets_on_other_shards() {
+    let cluster = Cluster::start(3);
+    let copies = [Place::List, Place::Hash, Place::Stream, Place::SeatMap];
+    for draw in [Draw::TwoCounters, Draw::MovedSeat] {
+        sell(&cluster, &Plan { copies: copies.into(), ..plan(draw, 5) }, || pause_and_kill_leaders(&cluster));
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a request does about keys that change between its runs and their commits.
 //!
-//! If the [hottest](crate::heat) are all on one shard, that is its **decider**: its leader runs the script again once the others have voted.
+//! The shard with the [hottest](crate::heat) is its **decider**: its leader runs the script again once the others have voted or lent their keys.
 //! This fails if the other shards' new steps do not [fit](skein_data::script::fits), or if the script is too slow for a leader. The request then waits for a [`Turn`].
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,13 +17,19 @@ use crate::heat::is_comparable;
 use crate::hot_keys::KeyRecords;
 use crate::node::ScriptHost;
 
-/// A request takes a turn once it has lost this many conflicts, or one at hot keys of several shards. Before, it may only have needed a decider.
+/// A request takes a turn once it has lost this many conflicts, or one at hot keys of several shards that lend nothing. Before, it may only have needed a decider.
 const CONFLICTS_BEFORE_TURN: u32 = 2;
+
+/// The same if its decider takes loans. That helps even a run which has guessed, unless it has gone to other shards than the next.
+const CONFLICTS_DESPITE_LOANS: u32 = 3;
 
 /// A line helps a crowd at the same keys. If a node's runs of a script lose at more keys than this, those in different lines would
 /// only make each other stale. The delegate then limits how many run at once, and a turn is the last resort, after this many conflicts.
 const MAX_KEYS_WITH_LINES: usize = 2;
 const CONFLICTS_BEFORE_LAST_RESORT: u32 = 16;
+
+/// A key is hot without having changed here if it has had so many attempts. A node need not fetch the keys of its own shard.
+const HOT_ATTEMPTS: u32 = 4;
 
 /// Larger scripts do not go to a decider that may never need them, and more records go to none.
 const MAX_DECIDED_BYTES: u64 = 8 << 10;
@@ -43,8 +49,25 @@ pub(super) struct Contention {
     /// Such an attempt has been stale.
     has_failed_in_turn: bool,
     has_had_turn: bool,
-    /// The number and a hash of the writes that its last run made to unread keys, outside the shard of its turn.
-    writes_elsewhere: Option<(usize, u64)>,
+    /// Those of its last run in line.
+    traces: Option<Traces>,
+}
+
+/// What tells one run from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Traces {
+    /// The number of its writes to unread keys outside the shard of its turn, and their hashes with and without their open values.
+    writes: usize,
+    values: u64,
+    shapes: u64,
+    /// A hash of its reads of hot keys.
+    hot_reads: u64,
+}
+
+fn hash_of(items: impl Iterator<Item = impl Hash>) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    items.for_each(|item| item.hash(&mut hasher));
+    hasher.finish()
 }
 
 impl Contention {
@@ -52,13 +75,21 @@ impl Contention {
         self.changed.contains(key) || self.recalled.contains_key(key)
     }
 
-    /// A key of the only shard on which `run` has seen hot keys. A turn protects its own shard, and mostly the others too.
-    fn decider<'a>(&self, run: &'a Run, host: &dyn ScriptHost) -> Option<&'a Key> {
+    /// A key of the only shard on which `run` has seen hot keys. If it `may_borrow`, there may be several, and all nodes choose the lowest.
+    /// A turn protects its own shard, and mostly the others too.
+    fn decider<'a>(&self, run: &'a Run, may_borrow: bool, host: &dyn ScriptHost) -> Option<&'a Key> {
         let slots = host.slot_map();
         let turn_shard = self.turn.as_ref().map(|turn| slots.shard_of(&turn.key));
         let is_protected = |key: &Key| self.has_failed_in_turn && Some(slots.shard_of(key)) == turn_shard;
-        let hot = hottest(run.decisive_keys().filter(|key| self.is_hot(key) && !is_protected(key)), host);
-        hot.first().copied().filter(|_| are_on_one_shard(&hot, slots))
+        let keys = || run.decisive_keys().filter(|key| !is_protected(key));
+        let is_crowded =
+            |key| host.hot_keys().is_some_and(|hot| hot.heat.is_crowded(key, host.monotonic_us()));
+        let may_be_crowded = may_borrow && !run.reads_one_shard(slots);
+        keys().find(|&key| self.is_hot(key) || (may_be_crowded && is_crowded(key)))?;
+        let is_candidate = |key: &&Key| self.is_hot(key) || (may_borrow && heat(key, host) >= HOT_ATTEMPTS);
+        let hot = hottest(keys().filter(is_candidate), host);
+        let lowest = hot.iter().copied().min_by_key(|&key| slots.shard_of(key));
+        lowest.filter(|_| may_borrow || are_on_one_shard(&hot, slots))
     }
 
     /// What the last run has used of `keys`, unless one was unknown or they have more than `most_bytes`.
@@ -94,11 +125,13 @@ impl Contention {
         host: &dyn ScriptHost,
     ) -> Option<Turn> {
         if is_whole {
-            self.note_attempt(run, host);
+            self.note_attempt(run, began_us, host);
         }
         let is_starved = !self.changed.is_empty()
-            && (conflicts >= CONFLICTS_BEFORE_TURN
-                || !are_on_one_shard(&hottest(self.changed.iter(), host), host.slot_map()));
+            && (conflicts
+                >= if may_borrow(program) { CONFLICTS_DESPITE_LOANS } else { CONFLICTS_BEFORE_TURN }
+                || !(may_borrow(program)
+                    || are_on_one_shard(&hottest(self.changed.iter(), host), host.slot_map())));
         if !self.changed.is_empty()
             && let Some(key) = run.decisive_keys().find(|key| self.changed.contains(key))
             && let Some((eval, hot)) = program.scripts().next().zip(host.hot_keys())
@@ -139,33 +172,37 @@ impl Contention {
         Some(turn.clone())
     }
 
-    /// Counts the keys that `run` may contend for. A run that knows of no hot key is spared that.
-    fn note_attempt(&self, run: &Run, host: &dyn ScriptHost) {
-        let Some(hot) = host.hot_keys().filter(|_| run.decisive_keys().any(|key| self.is_hot(key))) else {
-            return;
-        };
+    /// Counts the keys that `run` may contend for. One that reads one shard has its decider anyway, and is spared that until it knows of a hot key.
+    fn note_attempt(&self, run: &Run, began_us: u64, host: &dyn ScriptHost) {
+        let matters =
+            run.decisive_keys().any(|key| self.is_hot(key)) || !run.reads_one_shard(host.slot_map());
+        let Some(hot) = host.hot_keys().filter(|_| matters) else { return };
         let (read, written) = (BTreeSet::from_iter(run.decisive_keys()), run.written_keys());
         let contended = read.into_iter().filter(|key| written.contains(key) || self.is_hot(key));
-        contended.for_each(|key| hot.heat.note_attempt(key, host.monotonic_us()));
+        contended.for_each(|key| hot.heat.note_attempt(key, [began_us, host.monotonic_us()]));
     }
 
-    /// A node soon lets a script try a decider again, unless its runs keep writing other keys or amounts on other shards.
+    /// A node soon lets a script try a decider again, unless its runs keep writing other things on other shards. Other values are no
+    /// obstacle if they can be revised. They are if each run also asks for other fields of a hot key, whose pages no node then has.
     fn keep_line_if_needed(&mut self, run: &Run, program: &Transaction, host: &dyn ScriptHost) -> Option<()> {
         let (key, slots, read) =
             (&self.turn.as_ref()?.key, host.slot_map(), BTreeSet::from_iter(run.decisive_keys()));
         let is_elsewhere = |step: &&Step| {
             step.op.writes() && !read.contains(&step.key) && slots.shard_of(&step.key) != slots.shard_of(key)
         };
-        let mut hasher = DefaultHasher::new();
-        let may_be_revised = program.may_be_revised();
-        let hash = |step: &&Step| match may_be_revised && !step.op.uses_table() {
-            true => (&step.key, step.op.without_values().as_ref().unwrap_or(&step.op)).hash(&mut hasher),
-            false => step.hash(&mut hasher),
+        let writes = || run.steps.iter().filter(is_elsewhere);
+        let is_hot_read = |step: &&Step| step.op.uses_key() && !step.op.writes() && self.is_hot(&step.key);
+        let new = Traces {
+            writes: writes().count(),
+            values: hash_of(writes()),
+            shapes: hash_of(writes().map(|it| (&it.key, it.op.without_values().ok_or(&it.op)))),
+            hot_reads: hash_of(run.steps.iter().filter(is_hot_read).map(|it| (&it.key, &it.op))),
         };
-        let count = run.steps.iter().filter(is_elsewhere).inspect(hash).count();
-        let (last_count, last_hash) = self.writes_elsewhere.replace((count, hasher.finish()))?;
+        let last = self.traces.replace(new)?;
+        let would_fit =
+            program.may_be_revised() && (new.shapes, new.hot_reads) == (last.shapes, last.hot_reads);
         // A run with fewer writes may only have ended early on a guess.
-        if count == last_count && hasher.finish() != last_hash {
+        if new.writes == last.writes && new.values != last.values && !would_fit {
             host.hot_keys()?.note_turn(key, program.scripts().next()?.sha1, host.monotonic_us());
         }
         Some(())
@@ -200,10 +237,18 @@ impl Contention {
     }
 }
 
+/// Whether its decider takes loans. The shared parts of merged scripts are not lent.
+fn may_borrow(program: &Transaction) -> bool {
+    program.may_be_revised() && !program.scripts().any(|eval| eval.is_merged)
+}
+
+fn heat(key: &Key, host: &dyn ScriptHost) -> u32 {
+    host.hot_keys().map_or(0, |hot| hot.heat.attempts(key, host.monotonic_us()))
+}
+
 /// Those of `keys` whose heat is comparable to the highest among them.
 fn hottest<'a>(keys: impl Iterator<Item = &'a Key>, host: &dyn ScriptHost) -> Vec<&'a Key> {
-    let heat = |key| host.hot_keys().map_or(0, |hot| hot.heat.attempts(key, host.monotonic_us()));
-    let counted = Vec::from_iter(keys.map(|key| (key, heat(key))));
+    let counted = Vec::from_iter(keys.map(|key| (key, heat(key, host))));
     let highest = counted.iter().map(|(_, count)| *count).max().unwrap_or(0);
     counted.into_iter().filter(|(_, count)| is_comparable(*count, highest)).map(|(key, _)| key).collect()
 }
@@ -235,7 +280,7 @@ impl Execution {
         if self.contention.turn.is_some() && !self.contention.has_failed_in_turn {
             return None;
         }
-        let Some(key) = self.contention.decider(run, host).cloned() else {
+        let Some(key) = self.contention.decider(run, may_borrow(&self.program), host).cloned() else {
             let is_worthwhile = self.conflicts > 0 || self.program.size_bytes() <= MAX_DECIDED_BYTES as usize;
             return (!has_guessed && is_worthwhile && run.reads_one_shard(slots)).then(Box::default);
         };
@@ -246,7 +291,8 @@ impl Execution {
             .filter(|&key| slots.shard_of(key) != shard)
             .collect();
         let may_guess = !self.was_refused
-            && self.conflicts == 0
+            && (self.conflicts == 0
+                || (may_borrow(&self.program) && self.conflicts < CONFLICTS_DESPITE_LOANS))
             && self.stuck_at.is_none()
             && !self.read_cache.is_truncated
             && !run.missed_keys().iter().chain(unknown_keys).any(|key| elsewhere.contains(key));

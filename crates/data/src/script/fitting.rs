@@ -18,8 +18,20 @@ impl Transaction {
     }
 }
 
+impl Verdict {
+    /// Whether it shows that every open write would succeed, or that no step runs.
+    pub fn is_independent_of_values(&self) -> bool {
+        matches!(self, Self::Yes(_) | Self::DecidedByToken(_)) || self.is_decline()
+    }
+
+    /// Whether a requirement was false, on a part that has none of its script's endings. One with a name counts as the script's failure.
+    pub fn is_decline(&self) -> bool {
+        matches!(self, Self::No(Rejection::Declined { .. }) | Self::ScriptFailed(_))
+    }
+}
+
 impl Op {
-    /// The operation without its open values, if it has any.
+    /// The operation without its open values, if it is a write whose success depends on no value.
     pub fn without_values(&self) -> Option<Self> {
         let none = Blob::default;
         Some(match self {
@@ -31,9 +43,11 @@ impl Op {
                 _ => return None,
             },
             Self::Collection(op) => match **op {
-                CollectionOp::List(ListOp::Push { end, creates, .. }) => {
-                    ListOp::Push { end, creates, elements: Vec::new() }.into()
+                // Whether a trim leaves the list in being depends on the number of elements.
+                CollectionOp::List(ListOp::Push { end, creates, ref elements }) => {
+                    ListOp::Push { end, creates, elements: vec![none(); elements.len()] }.into()
                 }
+                CollectionOp::List(ListOp::Trim(..)) => self.clone(),
                 CollectionOp::Stream(StreamOp::Add {
                     id: NewId::Auto | NewId::Pinned(_),
                     creates,
@@ -79,7 +93,7 @@ impl Part {
 pub fn fits(old: &[Step], new: &[Step], verdict: &Verdict, have_room: bool) -> bool {
     let names_no_step = match verdict {
         Verdict::Yes(outputs) => outputs.is_empty(),
-        Verdict::No(Rejection::Declined { .. }) | Verdict::DecidedByToken(_) => false,
+        _ if verdict.is_independent_of_values() => false,
         _ => return old == new,
     };
     let Some((kept, dropped)) = old.split_at_checked(new.len()) else { return false };

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use skein_data::{Precision, ShardId, Timestamp, Verdict};
+use skein_data::script::Usage;
+use skein_data::{Key, Precision, ShardId, Timestamp, Verdict, Write};
 use smallvec::SmallVec;
 
 use crate::{Ballot, Index, Packed, PreparedPart, TxnId};
@@ -28,6 +29,45 @@ pub enum Evidence {
     Locked(TxnId, Ballot, Timestamp, Dating, Option<Box<Offer>>),
     /// What the sender's shard has committed about its part of a loose transaction.
     Fate(TxnId, Box<Fate>),
+    /// A leader's word to a script's decider, which nobody else is sent. It needs level 4.
+    Loan(Arc<Loan>),
+}
+
+/// What the shard that decides a script last may count in place of another shard's vote.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Loan {
+    /// The transaction.
+    pub id: TxnId,
+    /// The lender's ballot.
+    pub ballot: Ballot,
+    /// The largest of the proposals that the lender held.
+    pub timestamp: Timestamp,
+    /// The verdict on the part without its steps on the keys that it [reads](Self::reads).
+    pub verdict: Verdict,
+    /// Present if it depends on the time, as an [`Offer`] does.
+    pub validity: Option<Validity>,
+    /// The keys that are lent.
+    pub keys: Vec<LentKey>,
+}
+
+/// One key of a [`Loan`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LentKey {
+    /// The key.
+    pub key: Key,
+    /// What the part does with it.
+    pub usage: Usage,
+    /// The transaction just ahead at this key, if the lender has yet to deliver that. It has been lent the key for the same usage.
+    pub after: Option<TxnId>,
+    /// If the part reads the key and nothing is ahead, the records that it needs, without the deadline.
+    pub records: Vec<Write>,
+}
+
+impl Loan {
+    /// Whether the decider certifies the steps on `key`.
+    pub fn reads(&self, key: &Key) -> bool {
+        self.keys.iter().any(|lent| lent.usage == Usage::Reads && lent.key == *key)
+    }
 }
 
 /// Whether a shard keeps its part of a [loose](skein_data::Sharing::is_loose) transaction.
@@ -76,6 +116,7 @@ impl Evidence {
         match self {
             Self::Proposal(Proposal { ballot, .. }) | Self::Vote(Vote { ballot, .. }) => Some(*ballot),
             Self::QuorumAck(QuorumAck { ballot, .. }) | Self::Locked(_, ballot, ..) => Some(*ballot),
+            Self::Loan(loan) => Some(loan.ballot),
             Self::Outcome(..) | Self::Fate(..) => None,
         }
     }

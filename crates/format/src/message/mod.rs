@@ -15,7 +15,8 @@ use skein_data::Verdict;
 
 pub use self::channels::{Bookmark, Counting, Detour, Leaving, Poll, Polled, Report, ReportId};
 pub use self::evidence::{
-    Dating, Decision, Destinations, Evidence, Fate, Offer, Outcome, Proposal, QuorumAck, Validity, Vote,
+    Dating, Decision, Destinations, Evidence, Fate, LentKey, Loan, Offer, Outcome, Proposal, QuorumAck,
+    Validity, Vote,
 };
 pub use self::group::{
     Ack, Append, Custody, Fitness, GroupMessage, Health, PeerState, Promise, Recover, Search, Trust,
@@ -118,7 +119,7 @@ impl Message {
             Self::Group(..) | Self::Health(Health::Custody(_)) => "group",
             Self::Ack(_) => "ack",
             Self::Evidence(Evidence::Proposal(_)) => "proposal",
-            Self::Evidence(Evidence::Vote(_) | Evidence::Locked(..)) => "vote",
+            Self::Evidence(Evidence::Vote(_) | Evidence::Locked(..) | Evidence::Loan(_)) => "vote",
             Self::Evidence(Evidence::QuorumAck(_)) => "held",
             Self::Evidence(Evidence::Outcome(..) | Evidence::Fate(..))
             | Self::Notice(Notice::Outdated(_) | Notice::Moved(..)) => "outcome",

@@ -21,7 +21,8 @@ impl Open {
     pub(super) fn may_be_abandoned(&self) -> bool {
         let is_revocable = self.part.is_cross_shard_read
             && (!self.progress.is_inherited() || self.part.takes_snapshot().is_some());
-        self.progress.is_undecided() && self.offer.is_none() && (self.progress.is_unvoted() || is_revocable)
+        let has_given_no_word = self.offer.is_none() && self.loan.is_none();
+        self.progress.is_undecided() && has_given_no_word && (self.progress.is_unvoted() || is_revocable)
     }
 }
 

@@ -15,7 +15,7 @@ use super::certify::Run;
 use super::ends::Unannounced;
 use super::flow::PartCosts;
 use super::overlay::Located;
-use super::revising::Settled;
+use super::settled::Settled;
 use super::timekeeping::TokenDate;
 use super::{Env, Open, Owner, Queues, Scheduler};
 use crate::context::Context;
@@ -139,7 +139,7 @@ impl Scheduler {
         let &Open { ref proposed, ref part, lock, .. } = &self.open[&id];
         let (part, timestamp, logged) = (part.clone(), self.conflicts.floor(lock), proposed.window);
         let own = proposed.destinations.partition_point(|&shard| shard < env.cx.me.shard);
-        let (is_alone, Settled { mut verdicts, revisions }) = (others.verdicts.is_empty(), others);
+        let (is_alone, Settled { mut verdicts, revisions, .. }) = (others.verdicts.is_empty(), others);
         if !is_alone {
             verdicts.insert(own, applied.verdict.clone());
             applied.settle(&part, window, &verdicts);

@@ -16,12 +16,12 @@
 //! unless it has a valid [offer](super::offers).
 
 use skein_data::script::seen_keys;
-use skein_data::{Applied, Claim, Key, Map, Timestamp, TokenWindow, Verdict, View, run_within};
+use skein_data::{Applied, Claim, Key, Map, Timestamp, TokenWindow, Transaction, Verdict, View, run_within};
 
 use super::certify::Run;
 use super::flow::PartCosts;
-use super::revising::Settled;
 use super::scripts::NoRerun;
+use super::settled::Settled;
 use super::{Env, LockId, Open, Queues, Runner, Scheduler, Stage, queues};
 use crate::context::Context;
 use crate::learner::Others;
@@ -64,6 +64,20 @@ impl ContendedKeys {
     }
 }
 
+impl Open {
+    /// Whether its script is known to be stale here, or has read keys of other shards, which may lend newer records.
+    fn awaits_others(&self) -> bool {
+        let may_borrow = |script: &Transaction| {
+            self.part.others.as_ref().is_some_and(|others| !others.records.is_empty())
+                && script.may_be_revised()
+        };
+        match &self.stage {
+            Stage::MayDecide(script) => may_borrow(script),
+            _ => true,
+        }
+    }
+}
+
 impl Scheduler {
     /// Takes the next step of a script that this shard may decide, and whose turn has come.
     pub(super) fn decide_last(&mut self, id: TxnId, timestamp: Timestamp, store: &impl View, env: &mut Env) {
@@ -71,15 +85,22 @@ impl Scheduler {
             return;
         }
         let is_contended = self.contended.note_rivals(self.open[&id].lock, queues!(self), env.cx);
-        let others = env.learner.others(id, timestamp, |validity| {
+        let is_valid = |validity| {
             self.open[&id].is_valid(validity, self.leader.ballot(), self.timekeeper.window(env.cx).now_ms)
-        });
+        };
+        let others =
+            env.learner.others(id, timestamp, is_valid, |loan| self.chains.lead_up_to(loan, &self.open));
         match others.filter(|_| self.open[&id].progress.is_final()) {
-            Some(Others::Voted(verdicts)) => {
-                self.run_last(id, timestamp, Settled::of(verdicts), is_contended, store, env)
-            }
+            Some(Others::Voted(verdicts)) => self.run_last(
+                id,
+                timestamp,
+                Settled::of(verdicts, |loan| self.chains.records(loan)),
+                is_contended,
+                store,
+                env,
+            ),
             Some(Others::NeedVote) => self.leave_to_vote(id),
-            None if is_contended || matches!(self.open[&id].stage, Stage::DecideLast(_)) => {}
+            None if is_contended || self.open[&id].awaits_others() => {}
             None => self.vote_unless_stale(id, timestamp, store, env),
         }
     }
@@ -121,25 +142,40 @@ impl Scheduler {
         let window = self.present_window(id, env.cx);
         let budget = env.cx.settings.limits.budget(self.throttle.allowance(env));
         let is_stale = (is_contended && self.contended.was_amended)
+            || others.has_lent_reads()
             || old.is_stale(window.time(), budget, &self.overlay.over(store));
         let may_commit = !others.verdicts.iter().any(|verdict| matches!(verdict, Verdict::Stale(_)));
         let rerun = ((is_stale || is_timed) && may_commit)
             .then(|| self.runner().rerun_last(id, &others, window, store, env));
+        let mut is_rerun = false;
         let amended = match rerun {
             Some(Err(NoRerun::Throttled)) => return self.throttle.defer(id, None, false, env.cx),
             Some(Ok((fresh, revised))) if is_timed || fresh != old || !revised.revisions.is_empty() => {
                 let keys = self.keys_to_take(id, &fresh, env.cx);
-                keys.inspect(|_| others = revised).map(|keys| (fresh, keys))
+                keys.inspect(|_| (others, is_rerun) = (revised, true)).map(|keys| (fresh, keys))
             }
-            Some(Ok(_) | Err(NoRerun::Impossible)) | None => None,
+            Some(Ok((_, same))) => {
+                (others, is_rerun) = (same, true);
+                None
+            }
+            Some(Err(NoRerun::Impossible)) | None => None,
         };
+        let other_parts = old.others.as_ref().expect("a decider is told the other parts");
+        if others.has_lent_reads()
+            && !is_rerun
+            && (may_commit || others.drop_lent_reads(other_parts).is_none())
+        {
+            // The lender's next loan may have the records that were lacking.
+            return if self.chains.end(&others) { self.conflicts.wake(lock) } else { self.leave_to_vote(id) };
+        }
         if is_contended {
             self.contended.was_amended = amended.is_some();
         }
-        // A vote is quicker and releases its keys sooner. And only with one can a script wait for the time that it expects.
+        // A vote is quicker and releases its keys sooner, but ends a chain of loans. And only with one can a script wait for the time that it expects.
         if amended.is_none()
             && (old.expected_time_ms().is_some()
-                || !self.conflicts.follows_delivered(lock, timestamp, &self.overlay.over(store), env.cx))
+                || (others.lent_keys().next().is_none()
+                    && !self.conflicts.follows_delivered(lock, timestamp, &self.overlay.over(store), env.cx)))
         {
             return self.leave_to_vote(id);
         }
@@ -162,6 +198,16 @@ impl Scheduler {
         }
         env.cx.mark(Mark::DecidedLast);
         others.revisions.iter().for_each(|_| env.cx.mark(Mark::PartRevised));
+        if others.lent_keys().any(|lent| lent.after.is_some()) {
+            env.cx.mark(Mark::ChainFollowed);
+        }
+        if others.lent_keys().next().is_some() {
+            others.rule_out_dates(other_parts);
+            let is_applied =
+                Verdict::are_applied(&[&others.verdicts[..], std::slice::from_ref(&run.verdict)].concat());
+            let followers = self.chains.on_delivered(id, &others, is_applied, env.cx);
+            followers.iter().filter_map(|it| self.open.get(it)).for_each(|it| self.conflicts.wake(it.lock));
+        }
         self.deliver_in_turn(id, window, run, others, env);
     }
 }

@@ -16,7 +16,7 @@
 use std::collections::BTreeMap;
 
 use skein_data::script::Listing;
-use skein_data::{Blob, Database, Glob, Key, Op, Ownership, Part, Space, Step, Timestamp, WalkResult, Write};
+use skein_data::{Blob, Database, Glob, Key, Ownership, Part, Space, Step, Timestamp, WalkResult, Write};
 
 use super::{Conflicts, LockId, Open, OpenTxns, Scheduler};
 use crate::TxnId;
@@ -290,7 +290,7 @@ impl<'a> Undelivered<'a> {
             found.flush = found.flush.or(part.flushes().then_some(*lock));
             for Step { key, op, .. } in data_writes(part) {
                 found.created.extend(op.may_create().then_some(((key.database, &key.name[..]), *lock)));
-                if !matches!(op, Op::Set(_) | Op::Append(_) | Op::Increment(_) | Op::Add(_)) {
+                if op.may_remove() {
                     found.endangered.insert((key.database, &key.name), *lock);
                 }
             }

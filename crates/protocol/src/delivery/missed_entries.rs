@@ -45,7 +45,7 @@ struct Found {
     needs: Index,
 }
 
-fn may_remove_entries(op: &Op) -> bool {
+pub(super) fn may_remove_entries(op: &Op) -> bool {
     match op {
         Op::Collection(op) if let CollectionOp::Stream(op) = &**op => {
             matches!(op, StreamOp::Trim(_) | StreamOp::Delete(_) | StreamOp::Add { trim: Some(_), .. })

@@ -20,20 +20,20 @@ const RATE_SLACK: u64 = 2;
 
 impl Queues<'_> {
     /// The offer for a part that has got its lock, and whose `run` needs a date.
-    pub(super) fn offer(&self, id: TxnId, run: Applied, now_ms: u64, env: &mut Env) -> Option<Offer> {
+    pub(super) fn offer(&self, id: TxnId, run: &Applied, now_ms: u64, env: &mut Env) -> Option<Offer> {
         let open = &self.open[&id];
         let (part, after) = (&open.part, env.learner.proposer(id, open.part.decider?)?);
         let shows_no_time =
             part.shows_time() <= Some(Precision::Bound) && !part.has_seen_lifetime() && !open.has_read_time();
         let is_small = run.verdict.size_bytes() as u64 <= env.cx.settings.limits.cheap_bytes
             && part.others_replies_bytes() == 0
-            && self.objection_to_vote(id, &run, env).is_none();
+            && self.objection_to_vote(id, run, env).is_none();
         let for_ms = run.true_until_ms.checked_sub(now_ms)?.try_into().unwrap_or(u16::MAX);
         // With an offer and no vote, a loose part could be neither abandoned nor withdrawn.
         (shows_no_time && is_small && !part.is_loose()).then(|| {
             env.cx.mark(Mark::Offered);
             env.cx.trace(|| Event::Offered(id, now_ms));
-            Offer { verdict: run.verdict, validity: Validity { after, for_ms } }
+            Offer { verdict: run.verdict.clone(), validity: Validity { after, for_ms } }
         })
     }
 }

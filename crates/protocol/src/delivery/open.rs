@@ -9,7 +9,7 @@ use super::LockId;
 
 use crate::context::Context;
 use crate::time::Backoff;
-use crate::{Dating, Decision, Index, Offer, Outcome, PreparedPart, Proposed, TimeLimit, TxnId, Vote};
+use crate::{Dating, Decision, Index, Loan, Offer, Outcome, PreparedPart, Proposed, TimeLimit, TxnId, Vote};
 
 pub(super) type Progress = skein_multicast::Progress<Vote, Arc<Decision>>;
 
@@ -35,6 +35,8 @@ pub(super) struct Open {
     pub dating: Option<Box<DatingRecord>>,
     /// This leader's last [offer](super::offers), and the timestamp that it was for.
     pub offer: Option<Box<(Timestamp, Offer)>>,
+    /// This leader's last [loan](super::lending).
+    pub loan: Option<Arc<Loan>>,
 }
 
 /// How a transaction gets its verdict once its turn has come. It is chosen with the proposal. A script may fall back to [`Vote`](Self::Vote),
@@ -213,6 +215,7 @@ impl Open {
             kept_run: None,
             dating,
             offer: None,
+            loan: None,
             votes_last: false,
         })
     }

@@ -288,6 +288,7 @@ fn named_in(message: &Message) -> &[TxnId] {
     std::slice::from_ref(match message {
         Message::Evidence(Evidence::Proposal(proposal)) => &proposal.id,
         Message::Evidence(Evidence::Vote(vote)) => &vote.id,
+        Message::Evidence(Evidence::Loan(loan)) => &loan.id,
         Message::Evidence(Evidence::Outcome(id, _) | Evidence::Locked(id, ..) | Evidence::Fate(id, _))
         | Message::ReadReply(id, _)
         | Message::Notice(Notice::AskRelease(id) | Notice::ExceedsMargin(id) | Notice::Outdated(id))

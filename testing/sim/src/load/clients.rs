@@ -285,7 +285,11 @@ impl Clients {
         if self.workload.uses_scripts {
             let keys: Vec<_> = accounts.iter().map(|&account| self.accounts[account].clone()).collect();
             let changes: Vec<_> = self.draw_changes().iter().map(i64::to_string).collect();
-            return once(number, vec![(keys[0].clone(), eval(READ_AND_OVERWRITE, &keys, &changes, true))]);
+            let mut op = eval(READ_AND_OVERWRITE, &keys, &changes, true);
+            if let Op::Eval(eval) = &mut op {
+                eval.level = self.workload.level;
+            }
+            return once(number, vec![(keys[0].clone(), op)]);
         }
         let mut steps = Vec::new();
         for (&account, change) in accounts.iter().zip(self.draw_changes()) {

@@ -3,7 +3,7 @@
 //! To keep runs short, a cluster is **scaled down**: its processors are slower, and its rates and its limits smaller, by
 //! one factor. Timers and message delays stay as they are, so queues are as long in time as those of a real cluster.
 
-use skein_data::{ShardId, SlotMap};
+use skein_data::{Level, ShardId, SlotMap};
 use skein_protocol::{Limits, MachineLoad, Settings};
 
 use crate::rng::Rng;
@@ -34,19 +34,22 @@ pub enum Family {
     Crowd,
     /// Scripts that read and then overwrite two of a few accounts, and an outage or an overload.
     Scripts,
+    /// The same at the oldest level, where no shard lends its keys.
+    OldScripts,
     /// The seeds of [`Transfers`](Self::Transfers) on a busy machine, where all nodes wait for batches.
     BusyMachine,
 }
 
 impl Family {
     /// Each with its name on the command line.
-    pub const NAMED: [(&str, Self); 6] = [
+    pub const NAMED: [(&str, Self); 7] = [
         ("transfers", Self::Transfers),
         ("large", Self::Large),
         ("hot-key", Self::HotKey),
         ("crowd", Self::Crowd),
         ("scripts", Self::Scripts),
         ("busy-machine", Self::BusyMachine),
+        ("old-scripts", Self::OldScripts),
     ];
 }
 
@@ -77,6 +80,8 @@ pub(super) struct Workload {
     pub optimistic_percent: u64,
     /// The other transfers are scripts that read their accounts and overwrite them, instead of guarded adds.
     pub uses_scripts: bool,
+    /// The level that those find active.
+    pub level: Level,
     /// Whether a request's first try goes to the first replica of its first account's shard, or to any node.
     pub to_leader: bool,
     pub timeout_us: u64,
@@ -142,10 +147,11 @@ impl Scenario {
             (Family::Large, _) => Self::large(rng),
             (Family::HotKey, _) => Self::hot_key(seed),
             (Family::Crowd, _) => Self::crowd(seed),
-            (Family::Scripts, _) => Self::scripts(seed),
             (Family::BusyMachine, _) => {
                 Self { machine: Some(BUSY_MACHINE), ..Self::draw(Family::Transfers, seed, rng) }
             }
+            (Family::Scripts, _) => Self::scripts(seed, Level::NEWEST),
+            (Family::OldScripts, _) => Self::scripts(seed, Level::OLDEST),
         }
     }
 
@@ -159,6 +165,7 @@ impl Scenario {
             reads_percent: 0,
             optimistic_percent: 0,
             uses_scripts: false,
+            level: Level::NEWEST,
             to_leader: false,
             timeout_us: 500 * MS,
             backoff_us: 10 * MS,
@@ -209,10 +216,10 @@ impl Scenario {
     }
 
     /// Every script that commits makes the others on its accounts stale, so a backlog can keep itself alive.
-    fn scripts(seed: u64) -> Self {
+    fn scripts(seed: u64, level: Level) -> Self {
         let tight = Self::tight_accounts();
         let workload =
-            Workload { accounts: 40, uses_scripts: true, to_leader: seed % 2 == 1, ..tight.workload };
+            Workload { accounts: 40, uses_scripts: true, level, to_leader: seed % 2 == 1, ..tight.workload };
         let faults = [
             (LoadFault::PauseAll, SECOND),
             (LoadFault::ShardDown(1), 3 * SECOND),
@@ -251,6 +258,7 @@ impl Scenario {
             reads_percent: rng.pick(&[0, 0, 2, 20, 50, 90]),
             optimistic_percent: rng.pick(&[0, 0, 0, 5, 30, 100]),
             uses_scripts: false,
+            level: Level::NEWEST,
             to_leader: rng.percent(50),
             timeout_us: rng.pick(&[250, 500, 500, 1_000]) * MS,
             backoff_us: rng.pick(&[5, 10, 10, 50]) * MS,

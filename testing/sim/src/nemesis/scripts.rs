@@ -295,8 +295,39 @@ const BOOKINGS: &[&str] = &[
      redis.call('SET', KEYS[ARGV[2] % 2 == 0 and 6 or 4 + ticket % 2], ticket % 2 == 0 and ARGV[3] or 0)
      redis.call('REQUIRE', KEYS[6], 'GE', ARGV[3])
      return ticket",
-    // Both shards are hot.
+];
+
+/// The same, with hot keys on the second shard too.
+const JOURNEYS: &[&str] = &[
     "return {redis.call('APPEND', KEYS[1], ARGV[1]), redis.call('APPEND', KEYS[4], ARGV[1])}",
+    // Each leg's ticket is written on the other's shard, and either shard may decline.
+    "local first, second = redis.call('APPEND', KEYS[1], ARGV[1]), redis.call('APPEND', KEYS[4], ARGV[1])
+     redis.call('SET', KEYS[2], second)
+     redis.call('HSET', KEYS[4] .. '#', second % 5, first)
+     redis.call('REQUIRE', KEYS[ARGV[2] % 2 == 0 and 3 or 6], 'GE', ARGV[3])
+     return {first, second}",
+    // What it finds on the second shard says what it does there, which may be more than its last run did.
+    "local first, seen = redis.call('APPEND', KEYS[1], ARGV[1]), redis.call('GET', KEYS[4]) or ''
+     if #seen % 5 == 1 then redis.call('DEL', KEYS[4]) elseif #seen % 5 > 1 then redis.call('SET', KEYS[4], seen .. first) end
+     return {first, seen}",
+    // It reads and tests the counter there, to which others only add.
+    "local first, count = redis.call('APPEND', KEYS[1], ARGV[1]), redis.pcall('INCRBY', KEYS[6], ARGV[2])
+     redis.call('REQUIRE', KEYS[6], 'GE', ARGV[3])
+     return {first, count}",
+    // An outbox, and a buyer who also takes from that.
+    "local ticket = redis.call('APPEND', KEYS[1], ARGV[1])
+     redis.call('RPUSH', KEYS[4] .. '!', ticket)
+     redis.call('ADD', KEYS[6], ARGV[2])
+     return {ticket, ARGV[2] == '3' and redis.call('LPOP', KEYS[4] .. '!')}",
+    // Its tickets come from different keys, so only the outbox orders them.
+    "local ticket = redis.call('APPEND', KEYS[1 + ARGV[2] % 2], ARGV[1])
+     redis.call('SET', KEYS[4], ticket .. ARGV[1])
+     return ticket",
+    // Some buyers give the outbox another type.
+    "local ticket, box = redis.call('APPEND', KEYS[1], ARGV[1]), KEYS[4] .. '?'
+     if ARGV[2] % 2 == 0 then redis.call('RPUSH', box, ticket)
+     elseif redis.call('EXISTS', box) == 1 then redis.call('DEL', box) else redis.call('SET', box, ticket) end
+     return ticket",
 ];
 
 /// The scripts of one seed.
@@ -317,7 +348,11 @@ impl Scripts {
 
     pub fn favor_contention(&mut self, rng: &mut Rng) {
         self.writers.truncate(rng.pick(&[0, 0, 2]));
-        self.writers.extend(rng.mix(BOOKINGS).repeat(2).into_iter().map(|it| (Takes::EventAndWallet, it)));
+        let sources = match rng.percent(50) {
+            true => rng.mix(BOOKINGS),
+            false => Vec::from_iter((0..rng.pick(&[1, 1, 2, 4])).map(|_| rng.pick(JOURNEYS))),
+        };
+        self.writers.extend(sources.repeat(2).into_iter().map(|it| (Takes::EventAndWallet, it)));
     }
 
     pub fn favor_lifetimes(&mut self, rng: &mut Rng) {

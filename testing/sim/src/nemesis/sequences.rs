@@ -92,6 +92,10 @@ impl FaultSequence {
             Mark::ScriptAmended,
             Mark::ScriptTookKeys,
             Mark::Offered,
+            Mark::PartRevised,
+            Mark::Lent,
+            Mark::LentAhead,
+            Mark::ChainFollowed,
             Mark::Inherited,
         ];
         Self::draw_around(&steps, &[Script, Script, Script, Count, Append, Read, Resend], rng)

@@ -262,6 +262,12 @@ fn blocks(blocks: &[Block]) -> String {
     blocks.iter().map(|block| format!(" [{}]", entries(block))).collect()
 }
 
+fn loan(loan: &skein_protocol::Loan) -> String {
+    let keys = list(&loan.keys, |lent| format!("{:?} after {:?}", lent.key, lent.after));
+    let (id, timestamp, ballot) = (loan.id, loan.timestamp, loan.ballot);
+    format!("loan for {id:?} at {timestamp:?} under {ballot:?} of {keys}: {}", verdict(&loan.verdict))
+}
+
 pub(super) fn message(message: &Message) -> String {
     match message {
         Message::Group(_, GroupMessage::Append(append)) => {
@@ -315,6 +321,7 @@ pub(super) fn message(message: &Message) -> String {
                 offer.unwrap_or_default()
             )
         }
+        Message::Evidence(Evidence::Loan(it)) => loan(it),
         Message::Evidence(Evidence::QuorumAck(held)) => {
             format!("majority holds {:?} up to {}, clock {}", held.ballot, held.index, held.clock)
         }

@@ -14,7 +14,8 @@
 //! last. It is either shard, and the second transaction is such a script or a plain one. In a fourth the keys also have lifetimes, so
 //! the other shard makes an offer.
 //!
-//! In `no_course_of_revisions`, the script writes to the other shard's key too, so the outcome carries that shard's new part.
+//! In `no_revision`, the script writes to the other shard's key too, so the outcome carries that shard's new part.
+//! In `no_loan` it reads that key as well, so that shard lends its record. Two such scripts form a chain in both.
 //!
 //! In the last, a client also reads at the doomed leader, and asks a follower as its witness, each at any point. That leader may be cut off
 //! from everybody, and there is one stall less.
@@ -409,7 +410,7 @@ impl Model for Case {
                 "a timestamp changes, a new leader dates, or a shard decides last",
                 |case, state| match case.kind {
                     Kind::Plain | Kind::Witnessed => state.has_marked(Mark::Revoted),
-                    Kind::Scripts { script, .. } => state.has_marked(script.mark()),
+                    Kind::Scripts { script, count, .. } => state.has_marked(script.mark(count)),
                     Kind::Dated => state.nodes[DOOMED + 1..].iter().any(|node| has_marked(node, Mark::Dated)),
                 },
             ),
@@ -465,8 +466,17 @@ mod no_course_of_scripts_breaks_an_invariant {
     script_cases!(OneKey, false);
 }
 
-mod no_course_of_revisions_breaks_an_invariant {
+/// CI allows this and the next two no stall, for the sake of its time.
+mod no_revision_breaks_an_invariant {
     script_cases!(Copy, false);
+}
+
+mod no_loan_breaks_an_invariant {
+    script_cases!(TwoLegs, false);
+}
+
+mod no_loan_with_a_lifetime_breaks_an_invariant {
+    script_cases!(TwoLegs, true);
 }
 
 /// CI allows these no stall. With one, a single case outgrows 34 GiB.

@@ -11,6 +11,8 @@ pub enum Script {
     OneKey,
     /// It also makes the other as long as the first.
     Copy,
+    /// It appends to both.
+    TwoLegs,
 }
 
 impl Script {
@@ -20,14 +22,18 @@ impl Script {
             Self::Copy => {
                 "local n = redis.call('APPEND', KEYS[1], 'x') redis.call('SET', KEYS[2], ('x'):rep(n)) return 11 * n"
             }
+            Self::TwoLegs => {
+                "return 10 * redis.call('APPEND', KEYS[1], 'x') + redis.call('APPEND', KEYS[2], 'x')"
+            }
         }
     }
 
-    /// What some course must come to.
-    pub fn mark(self) -> Mark {
+    /// What some course with `count` such scripts must come to.
+    pub fn mark(self, count: u64) -> Mark {
         match self {
             Self::OneKey => Mark::DecidedLast,
-            Self::Copy => Mark::PartRevised,
+            Self::Copy | Self::TwoLegs if count == 1 => Mark::PartRevised,
+            Self::Copy | Self::TwoLegs => Mark::ChainFollowed,
         }
     }
 }

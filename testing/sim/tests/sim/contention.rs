@@ -13,12 +13,15 @@ const TICKET: &str = "local n = redis.call('INCRBY', KEYS[1], 1) redis.call('ADD
 const TWO_COUNTERS: &str =
     "local _ = redis.call('INCRBY', KEYS[3], 1) return redis.call('INCRBY', KEYS[1], 1)";
 
+/// At this level two counters need turns.
+const WITHOUT_LOANS: Level = Level::OLDEST;
+
 /// Buyers who each send their next order as soon as the last is answered.
 pub struct Crowd {
     pub cluster: TestCluster,
     source: String,
     /// The nodes that take their orders.
-    delegates: &'static [&'static str],
+    pub delegates: &'static [&'static str],
     /// So many of them share the first one's wallet.
     pub sharing: usize,
     /// Each buyer's open order, and when it was sent.
@@ -193,7 +196,8 @@ fn scripts_that_no_decider_can_help_take_turns() -> TestResult {
         (both, "set wallet 900", 18),
         (slow, "set wallet 900", 8),
     ] {
-        let crowd = Crowd::new(source, 27, preparation)?.sell(600, 27 * delays_each);
+        let level = if source == TWO_COUNTERS { WITHOUT_LOANS } else { Level::NEWEST };
+        let crowd = Crowd::at(level, source, 27, preparation)?.sell(600, 27 * delays_each);
         let crowd = crowd.map_err(|error| format!("`{source}` after `{preparation}`: {error}"))?;
         ensure(crowd.times(Mark::TurnGranted) > 0, "no turn")?;
     }
@@ -214,7 +218,7 @@ fn scripts_that_race_for_a_stock_on_two_shards_sell_all_of_it() -> TestResult {
 
 #[test]
 fn a_script_commits_although_plain_writes_keep_changing_both_its_keys() -> TestResult {
-    let mut crowd = Crowd::new(TWO_COUNTERS, 1, "set wallet 900")?;
+    let mut crowd = Crowd::at(WITHOUT_LOANS, TWO_COUNTERS, 1, "set wallet 900")?;
     let mut writes = Vec::new();
     for _ in 0..60 {
         writes.extend([crowd.cluster.ask("s0a", "add n0 1")?, crowd.cluster.ask("s1a", "add n1 1")?]);
@@ -249,7 +253,7 @@ fn a_dead_wallet_shard_stops_no_other_buyer() -> TestResult {
 #[test]
 fn a_line_outlives_its_leader_and_a_node_that_waits_in_it() -> TestResult {
     for victim in ["s1a", "s0a", "s2b"] {
-        let mut crowd = Crowd::new(TWO_COUNTERS, 27, "set wallet 900")?;
+        let mut crowd = Crowd::at(WITHOUT_LOANS, TWO_COUNTERS, 27, "set wallet 900")?;
         crowd.run(100, true)?;
         crowd.cluster.world.crash(node(victim)?, 0);
         crowd.answers.clear();
@@ -335,7 +339,7 @@ fn a_hot_key_on_another_shard_needs_no_turns_if_its_reply_is_dropped() -> TestRe
 
 #[test]
 fn a_script_whose_turns_lapse_asks_again() -> TestResult {
-    let (mut crowd, slow) = (Crowd::new(TWO_COUNTERS, 9, "set wallet 900")?, node("s2b")?);
+    let (mut crowd, slow) = (Crowd::at(WITHOUT_LOANS, TWO_COUNTERS, 9, "set wallet 900")?, node("s2b")?);
     crowd.run(100, true)?;
     for _ in 0..2 {
         crowd.cluster.lines.clear();
@@ -390,7 +394,7 @@ fn a_decider_does_not_count_the_vote_of_a_deposed_leader() -> TestResult {
 fn a_write_that_waits_for_the_end_of_a_turn_follows_a_transfer_of_leadership() -> TestResult {
     let mut has_waited = false;
     for (moment, shard) in (600..610).flat_map(|moment| [(moment, 0), (moment, 1)]) {
-        let mut crowd = Crowd::new(TWO_COUNTERS, 24, "set wallet 900")?;
+        let mut crowd = Crowd::at(WITHOUT_LOANS, TWO_COUNTERS, 24, "set wallet 900")?;
         crowd.delegates = &NODES[..8];
         crowd.run(moment, true)?;
         let write = crowd.cluster.ask(NODES[8], &format!("add n{shard} 1"))?;

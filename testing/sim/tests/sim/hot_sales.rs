@@ -37,7 +37,7 @@ fn nor_do_they_take_them_along_into_a_line() -> TestResult {
 }
 
 /// A sale that draws a seat, pays, and then runs `line`.
-fn sale(line: &str) -> String {
+pub fn sale(line: &str) -> String {
     format!(
         "local seat = redis.call('INCRBY', KEYS[1], 1)
          redis.call('REQUIRE', KEYS[2], 'GE', 3) redis.call('ADD', KEYS[2], -3) {line} return seat"
@@ -45,9 +45,14 @@ fn sale(line: &str) -> String {
 }
 
 /// Each of 54 buyers must get a sale in about `delays`, with no turn.
-fn is_fast(source: &str, delays: usize) -> TestResult {
-    let mut crowd = Crowd::new(source, 54, "set wallet 9000")?;
-    crowd.run(200, true)?;
+pub fn is_fast(source: &str, delays: usize) -> TestResult {
+    is_fast_after("set wallet 9000", source, delays)
+}
+
+pub fn is_fast_after(preparation: &str, source: &str, delays: usize) -> TestResult {
+    let mut crowd = Crowd::new(source, 54, preparation)?;
+    // Until the nodes know which keys are hot, each sale takes a vote there, or a date.
+    crowd.run(if preparation.contains("for") { 800 } else { 200 }, true)?;
     crowd.answers.clear();
     crowd.cluster.lines.clear();
     let crowd = crowd.sell(100, 3 * delays as u64).map_err(|error| format!("`{source}`: {error}"))?;
@@ -61,6 +66,8 @@ fn the_seat_may_be_written_on_the_riders_shard() -> TestResult {
         "redis.call('RPUSH', KEYS[2] .. 'list', 'seat ' .. seat)",
         "redis.call('SET', KEYS[2] .. 'last', seat)",
         "redis.call('XADD', KEYS[2] .. 'stream', '*', 'seat', seat)",
+        "redis.call('HSET', KEYS[2] .. 'hash', seat, 'paid')",
+        "redis.call('ZADD', KEYS[2] .. 'ranks', seat, 'seat ' .. seat)",
     ] {
         is_fast(&sale(line), 8)?;
     }
@@ -126,10 +133,10 @@ fn a_seat_and_its_copy_agree_whenever_the_decider_is_cut_off() -> TestResult {
 #[test]
 fn a_seat_that_names_a_key_on_another_shard_revises_nothing() -> TestResult {
     let source = sale("redis.call('SET', KEYS[3] .. seat % 2, seat)");
-    let mut crowd = Crowd::new(&source, 9, "set wallet 900")?.sell(60, 200)?;
-    let is_in_line = crowd.times(Mark::TurnGranted) > 0;
-    crowd.cluster.run(20 * DELAY_US)?;
-    ensure(is_in_line, "no turn")?;
+    let mut crowd = Crowd::new(&source, 9, "set wallet 900")?;
+    crowd.run(60, true)?;
+    crowd.run(200, false)?;
+    ensure(crowd.times(Mark::TurnGranted) > 0, "no turn")?;
     Ok(crowd.cluster.world.check_history()?)
 }
 

@@ -101,11 +101,11 @@ fn nor_is_it_on_slow_links() {
 /// The same bug, on the fastest links that show it.
 #[test]
 #[should_panic(expected = "a request is refused")]
-fn nor_is_it_on_links_of_three_milliseconds() {
+fn nor_is_it_on_links_of_four_milliseconds() {
     for messages in ["messages1", "messages2"] {
-        let (_, longest, refused) = work_off(messages, 3).unwrap();
+        let (_, longest, refused) = work_off(messages, 4).unwrap();
         assert!(
-            refused == 0 && longest * 3 < MAX_WAIT_MS,
+            refused == 0 && longest * 4 < MAX_WAIT_MS,
             "a request is refused: {refused}, after {longest} delays"
         );
     }

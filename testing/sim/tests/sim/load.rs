@@ -61,6 +61,11 @@ fn scripts_that_overwrite_hot_keys_recover_from_an_outage() -> TestResult {
 }
 
 #[test]
+fn so_do_those_without_loans() -> TestResult {
+    play(Family::OldScripts, 0)
+}
+
+#[test]
 fn cold_traffic_passes_an_overloaded_pair_of_keys() -> TestResult {
     play(Family::HotKey, 0)
 }

@@ -51,6 +51,7 @@ mod late_parts;
 mod late_writes;
 mod listings;
 mod load;
+mod loans;
 mod missed_entries;
 mod missed_moves;
 mod moves;

@@ -20,7 +20,7 @@ pub(super) struct KeyLocks {
     /// The combined escrow bounds of the pending adds. `None` until two overlap.
     pub totals: Option<Box<EscrowTotals>>,
     pub voted_writers: u32,
-    /// The cross-shard writers that this shard [decides](crate::delivery::deciding) last. They do not wait for each other's messages.
+    /// The cross-shard writers that this shard [decides](crate::delivery::deciding) last, or lends for. They do not wait for each other's messages.
     pub deciding: u32,
     /// How many of the readers are reads of this shard alone.
     pub waiting_reads: u32,
