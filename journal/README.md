@@ -37,7 +37,7 @@ Each conclusion describes Skein as it is now. Where a later entry changed the de
 ### Redis's workloads
 
 14. **[A pipeline shares one transaction](pipelined-blocks.md),** which keeps its order, and each `MULTI` block keeps its own outcome. If a shard fails, the other leaders [withdraw](withdrawals.md) the commands that do not need it. To allow that, a round across shards takes five message delays and one sync.
-15. **[The shard with the hot key decides last](contended-scripts.md).** It runs a contended script again once the other shards have voted, which took one event from about 150 sales a second to thousands. Scripts with hot keys on two shards take turns, and are still slow.
+15. **[The shard with the hot key decides last](contended-scripts.md).** It runs a contended script again once the other shards have voted, which took one event from about 150 sales a second to thousands. Its outcome [carries other shards' new steps](hot-sales.md), and a second hot shard lends it its keys.
 
 ### Storing, changing and testing a cluster
 

@@ -1,6 +1,6 @@
 # Contended scripts: deciders and turns
 
-Status: current, and continued by [offers](needless-refusals.md) and the plan for [hot sales](hot-sales.md).
+Status: current, and continued by [offers](needless-refusals.md) and [hot sales](hot-sales.md), which has built the loans after all.
 
 ## The problem
 

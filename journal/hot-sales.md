@@ -1,147 +1,114 @@
 # Hot sales as applications write them
 
-Status: proposed. Only [the first cliff](bugs/last-write-sends-a-hot-script-to-the-line.md) is cured. All else here comes from reading the code, and nothing was built or measured for it.
+Status: current.
 
-This continues [Contended scripts](contended-scripts.md) and [Pipelined blocks](pipelined-blocks.md).
+This continues [Contended scripts](contended-scripts.md). The plan's third step became [Scripts in batches](script-batches.md).
 
 ## The problem
 
-A model wrote a booking service on stock libraries, and timed it on 0.3.0 beside one Valkey that syncs every write. Skein had 3 × 3 nodes without link delay, on ten busy cores. These are sales a second on one train.
+A model wrote a booking service on stock libraries, and timed it on 0.3.0 beside one Valkey that syncs every write. A sale that drew a seat and paid with `REQUIRE` and `ADD` was within 3 or 4 times Valkey's rate.
+One that read its wallet, wrote its seat on another shard or had two popular legs was 45 to 106 times slower, and with 1,000 buyers 8 to 28% were refused.
 
-| The sale | 50 buyers | 1,000 buyers | Valkey is faster by | Aim |
+A **decider** is the hot shard, which runs a script again once the others have voted. It gave up unless their parts stayed the same byte for byte. The request then waited in **line**, at 5 to 15 δ for each sale.
+
+The cure may change no script, and may involve only a sale's own shards. The aim was 5 times Valkey's rate on one train, and 12 on two, with no refusal.
+
+## The figures
+
+That service's timings ran on one quiet machine of 32 cores, with 3 × 3 nodes, no link delay, and 0.5 ms added to each sync. Both commits were release builds without a profile.
+Each run lasts 1.5 s from a cold start, all buyers use one node, and each sale has a token. These are sales a second, as medians of three alternating runs.
+
+| The sale | Buyers | d9c097c2 | With loans | Valkey is faster by, in each run |
 | --- | --- | --- | --- | --- |
-| Draws a seat, and pays with `REQUIRE` and `ADD` | 7,137 | 9,947 | 3 to 4 | 5 |
-| Reads the wallet with `GET` | 6,668 | 620 | 3 to 45 | 5 |
-| Writes the seat to the rider's list | 352 | 413 | 48 to 63 | 5 |
-| Writes the seat to one shared outbox | 284 | 270 | 65 to 106 | 5 |
-| Draws seats on two hot trains | 253 | 243 | 61 to 85 | 12 |
+| Pays with `REQUIRE` and `ADD` | 50 | 5,995 | 6,302 | 2.8, 3.0, 2.8 |
+| | 1,000 | 11,210 | 11,179 | 3.2, 3.1, 3.0 |
+| Reads the wallet with `GET` | 50 | 4,697 | 6,209 | 2.8, 2.9, 2.6 |
+| | 1,000 | 702 | 10,058 | 3.2, 4.3, 2.8 |
+| Writes the seat to the rider's list | 50 | 380 | 5,750 | 3.0, 2.8, 3.6 |
+| | 1,000 | 428 | 11,677 | 3.0, 3.4, 2.8 |
+| Writes the seat to one outbox | 50 | 298 | 5,419 | 3.2, 3.5, 3.2 |
+| | 1,000 | 295 | 4,892 | 4.1, **6.9, 7.8** |
+| Draws seats on two trains | 50 | 303 | 5,577 | 3.1, 3.2, 3.2 |
+| | 1,000 | 293 | 8,624 | 2.3, 3.7, 3.5 |
+| `RPUSH`, `BLMOVE` and `LREM` on two shards | 50 | 250 | 2,502 | 3.1, 3.2, 3.2 |
 
-With 1,000 buyers the last four rows also had 8 to 28% refused. And one connection that sends `MULTI`, `ONCE`, `EVAL` sold 412 a second, or 148 on 1 ms links, where the aim is 5,000.
+Before, 4 to 17% of the 1,000 buyers' sales were refused in four rows. With loans only the two bold runs had refusals, of 5 and 4%.
+Those runs came before one more change: a node now names a decider as soon as it sees [a crowd](../crates/commands/src/heat.rs) for a sale that reads one shard and appends on another. Until then its first thousand attempts each took a vote at the outbox.
+In the simulator, 900 such buyers at once are now all served in 218 δ.
 
-The cure may change no script, and may involve only a sale's own shards.
-
-A **decider** is the hot shard, which runs a script again once the others have voted. Today it gives up unless their parts stay the same byte for byte (`OtherParts::are`). The request then waits in **line**, at 5 to 15 δ for each sale.
-The design has two ideas. The decider's outcome may replace other shards' steps, and a batch's members may be scripts.
-
-## The order of work
-
-| Step | Cures | Needs | Needs a level |
-| --- | --- | --- | --- |
-| 0. Simulator tests that count paths and sales for each row, expected to fail | | | No |
-| 1. [One conflict does not make a key hot](#1-one-conflict-does-not-make-a-key-hot) | `GET` of the wallet | | No |
-| 2. [Amended outcomes](#2-amended-outcomes) | The seat in a list or hash; loops that search for a seat | | Yes |
-| 3. [Scripts in batches](#3-scripts-in-batches) | One connection | 2, for a seat that is written elsewhere | Yes |
-| 4. [Loans](#4-loans) | The outbox, two legs, `BLMOVE` | 2 | Yes |
-
-Loans come last because they alone add a new kind of vote. Each step must pass the seeds before the next begins, and steps 2 and 4 the exhaustive search too (`exhaustive/scripts.rs`).
-The seeds' scripts must first learn to write a drawn value elsewhere. Then give `skein bench --event` each kind of sale, and run its audit through a killed and a paused leader.
+With 50 buyers a sale takes 8 to 9 ms, and Valkey's about 3. It needs its proposals synced and then its decision, where Valkey syncs once. Where the rest goes was not profiled.
 
 ## 1. One conflict does not make a key hot
 
-The likely cause is in `commands/src/script/contention.rs`. Step 0 must confirm it, with a crowd in which just two buyers share a wallet.
+Among 1,000 buyers, about one sale in a hundred meets another of the same rider. That wallet then counted as a hot key on a second shard, so no shard decided, and the node sent *every* request of the script to the line for a second.
 
-1. Among 1,000 buyers of 100,000 riders, about one sale in a hundred meets another of the same rider. Its wallet is stale, and joins `changed`.
-2. `Contention::decider` now sees hot keys on two shards, and names none. So the next attempt takes a vote at the train, and is stale there.
-3. `changed` now spans two shards, which counts as starved. `note_turn` sends *every* request of that script on that node to the line, for a second.
-4. In line the sales overlap for longer, so the next collision comes before that second ends.
+[`heat.rs`](../crates/commands/src/heat.rs) now counts the attempts at each key. Only keys within a factor of 8 of the hottest count. A starved request lines up its node's others only if an eighth of the attempts there starve.
+In the simulator, 180 buyers on 1 ms links sold 6,178 seats in 400 δ while two shared a wallet, and nobody waited in line. No outcome depends on any of this, so it needs no level.
 
-The rules:
+## 2. Revised parts
 
-- **Heat is a count.** `HotKeys` counts the changes that it has seen at a key, and halves that each second. The decider is the hottest key's shard. Another shard is hot only if it has a comparable count, say an eighth.
-- **A stale cold key costs one more attempt,** with the same decider and the new record.
-- **One request's bad luck lines up only itself.** A node lines up a script only while most of its recent attempts with a decider have failed. A few requests keep trying the decider, so that the line ends.
+The rider's shard waits for the decider's outcome anyway, so that brings its new steps. [`fitting.rs`](../crates/data/src/script/fitting.rs) says which new steps are sure to get the old verdict, and [`revising.rs`](../crates/protocol/src/delivery/revising.rs) has the protocol.
 
-No outcome depends on any of this, so failovers need no argument. Files: `hot_keys.rs`, `script/contention.rs`. Mutants: `OneConflictMakesAKeyHot`, `OneLoserLinesUpAll`.
-`load::scripts_that_overwrite_hot_keys_recover_from_an_outage` has broken such changes before, so run it first.
+- **Open values.** A write whose reply is dropped may store something else, if no later step of the part looks at its key.
+- **Renumbered and dropped steps.** A search for a seat changes the positions of later calls, and a sold-out train drops them. Both fit a yes without outputs, but not a decline, which names a call.
+- **The decision has the parts,** up to 16 KiB in all. A shard's table swaps its part when it absorbs the delivery. So stores, the feed and backups see an ordinary part, tokens save an ordinary answer, and keys keep their databases.
+- **The decider's new steps and its delivery are then in one block.** Otherwise a successor could vote on seat 18, beside a vote on seat 17.
+- **`LMOVE` no longer reads its destination.** Its push is a dropped write, which also saves a fetch.
 
-Rejected: counting more conflicts before a turn, which only moves the cliff, and failed the tests of turns when it was tried.
+The plan had the delegate mark each open value, with a bound on its size, and a wrapper around the verdict. Neither was needed: a replay has no cost limit, and the decider can see from the steps what is open.
 
-## 2. Amended outcomes
-
-The rider's shard already waits for the decider's outcome. So that can bring its final steps, at no further delay.
-
-- **Open values.** When a delegate names a decider, it marks the writes on other shards whose success cannot depend on their values. Those are the elements of `LPUSH` and `RPUSH`, and the values of `SET`, `HSET` and `XADD`.
-  The reply must be dropped, and no later step of the part may use the key, except to write it in the same way or set its TTL. The mark is a new `Expected` variant with a bound on the size, so it is logged.
-- **A vote covers every value within the bound.** Certifying charges the worst case against the limits on cost and size, and the leader keeps disk room for it.
-- **The decider compares shapes.** A new run fits if the other parts have the same keys, operations and expectations, and differ only in open values. Keys, fields, members, scores and amounts are never open.
-- **Calls may be renumbered.** A step's position counts the script's calls. So today a script that searches for a free seat *before* it pays changes the wallet's part whenever the search takes another number of calls.
-  The new positions fit if that shard has voted yes, each step stays in its command of the block, and neither run has wide positions. A rejection names a call, so it still needs an exact match.
-- **The outcome carries the steps.** In the `Decision`, that shard's verdict is wrapped in a new variant with its new part. Its leader drops its kept run, and logs `Amend` and `Deliver` in one block. Followers, the feed and backups then see an ordinary part. Tokens save the unwrapped answer.
-- **The decider logs its own `Amend` and `Deliver` in one block too,** by `log_with_next`. Today a successor may find the first alone, and votes on it. That would now commit seat 18 on the train and seat 17 in the list.
-
-| Fault | Why the answer stays right |
-| --- | --- |
-| The decider dies before its block commits | Nobody has been told. Its successor votes on the old steps, and if those are fresh then so are the old values. |
-| It dies afterwards | The decision is in its log, and `forgetting.rs` keeps it until every other destination has committed its end. |
-| The rider's leader dies | Its successor repeats the vote on the marked steps, which gives the same verdict. It cannot conclude from votes, since the decider has cast none. So it asks, and gets the amended outcome. |
-| A slot moves | The keys are the same, and are locked since the vote. |
-| A pipeline's shard withdraws some units | Steps are replaced unit by unit, and only in units that were kept. Until that is built, loose parts have no open values. |
-
-Files: `data/src/{expected,answer}.rs`, `data/src/script/validate.rs`, `format/src/part.rs`, `commands/src/script/contention.rs`, and `delivery/{deciding,delivering,kept_run}.rs`. The comparison goes in a new `data/src/script/fitting.rs`.
-The delegate's mark is the gate: without the level there is none, and a decider amends nothing.
-
-Mutants: `OpenValueIsReadLater`, `OpenValuePassesItsBound`, `DeciderChangesAKey`, `AmendedPartKeepsItsOldRun`, `AmendCommitsWithoutItsDelivery`, `RejectionIsRenumbered`.
-
-| Rejected | Why |
-| --- | --- |
-| `redis.later(seat)`, a hole that the script names | It changes the script, and `'seat ' .. seat` or `cjson.encode` would not work. |
-| Tracking in Lua where a value came from | Comparing two runs gives the same for nothing. |
-| Writing the seat in a second transaction | A reader could see the sale without it. |
-| A second round of votes on the new steps | The train is held for a round trip, which is the line again. |
-
-## 3. Scripts in batches
-
-`Combination::allows` ends a round at a block with a script. A [batch](pipelined-blocks.md) already gives each member its own verdict and token, and takes effect at one instant.
-
-- **Run all, fetch once.** The delegate runs the members in order, each on the writes of those before it, with one cache of records. One fetch brings all that they have missed. Each member has its own limits, random seed and `TIME`.
-- **A member keeps its positions.** A batch leaves a member 14 bits, and a script needs 28 or more. Tokens save positions, and a resend may travel alone. So a new step, `Op::Member`, begins each member, in place of those bits.
-- **A stale member ends the batch.** It and all later members have no effect, not even on their tokens, so the connection's order holds. The verdict brings records for the later members too. A script's error rejects only its own member.
-- **A batch has at most one decider,** and is cut before a member that needs another. The decider runs the members again in order, and by then knows which of them other shards have declined.
-  It leaves out those members' writes, so a declined wallet does not end the batch. It ends the batch before a member whose new run does not fit, or that the throttle has no room for.
-- **Plain commands are members too,** so a pipeline that mixes them with scripts shares rounds. `PTTL`s of several shards need [one reference clock](dating.md), and stay a separate job.
-
-To the multicast this is one transaction. Every node derives its end from the verdicts, in `Verdict::by_member`, and a successor repeats those. A decider's end is a step of its amended part, so followers replay it.
-
-A fetch and a round take about 9 δ. With 64 members that bounds one connection at about 7,000 a second on 1 ms links, before syncs and CPU. So the limit of 64 must become the connection's adaptive window.
-
-Files: `session/{combine,scripts,sharing}.rs`, `script/{mod,run}.rs`, `data/src/batch.rs`, `data/src/execute/batch.rs`, `name_decider` in `prepared.rs`, and `deciding.rs`. Merged scripts (`is_merged`) become a case of this, and can go when the level before it is retired.
-
-Mutants: `MemberCommitsBehindAStaleOne`, `StaleMemberSavesItsToken`, `DeciderKeepsADeclinedMembersWrites`, `MemberLosesItsPositions`, `MembersShareOneSeed`.
-
-Rejected: running a connection's blocks concurrently, which lets a later one commit first; and merging them, which allows one token and one verdict.
+**A hash's field can fail where another succeeds,** since at most 8 names may share a hash, and a page holds 1 MB. The plan kept fields closed, which would have left `HSET bookings seat order` in line.
+Instead they are open under a loan, in which the leader says that no page is half full, and a replay ignores those two limits as it does the cost limit. So names that were crafted to collide can pass the limit of 8, and such a hash cannot be copied with `COPY`.
 
 ## 4. Loans
 
-Step 2 does not cure the outbox. A vote holds that key until the outcome comes, so a shared outbox passes one sale in about 5 δ even if its value never changes. It is a second hot shard, like a second train.
+A vote holds its keys until the outcome comes. So an outbox or a second train passed one sale in each round trip, even if its steps never changed.
+The hot shard with the lowest number now decides, and the others [lend](../crates/protocol/src/delivery/lending.rs).
 
-- **The hot shard with the lowest number decides,** so that nodes agree. The other hot shards are **lenders**.
-- **A loan is a grant that only the decider may count,** as an [offer](needless-refusals.md#wallets-with-lifetimes) is. A lender gives it at the final timestamp, with the records that the script has read there, up to 8 KiB.
-  For an append with an open value it gives no records, only its word that the append will succeed. After a loan it does not abandon the transaction.
-- **Loans to one decider form a chain.** A loan may pass earlier loans to the same decider, and nothing else: no vote, no waiting transaction, and no uncommitted delivery. It names those that it has passed.
-  An append's word must hold whichever of them commit.
-- **The decider follows the chain.** It counts a loan only after it has itself delivered or abandoned all that the loan names. It keeps the lent records up to date from its own runs, and certifies the lender's new steps on them.
-  Those steps may use only keys that the lender has locked. They travel as in step 2, and the lender delivers in the order of the chain.
-- **Any doubt ends the chain.** That is a vote by the decider on a member, a new ballot on either side, a page that was not lent, or a lent key whose deadline is nearer than an offer lasts. The lender then lends afresh or votes, once the earlier members have ended.
-
-A sale's moment is the decider's run. Then it holds its own keys by votes, and the lent keys by the chain, whose earlier members have all had their moments. So the argument from two-phase locking stands.
-A loan names only lower timestamps, so nothing deadlocks.
+- **A loan goes to the decider alone.** It has the records of the keys that the script reads there, and the verdict on the other steps. The decider certifies the new steps on those records.
+- **It may pass earlier loans to the same decider,** at keys that both read, or both append to with the same type. It names the one just ahead at each key.
+- **The decider [takes it](../crates/protocol/src/delivery/borrowing.rs) only if that is the last which it has itself delivered there.** By induction it knows the records, and all that are ahead have had their moments. So the argument from two-phase locking stands.
+- **The lender still votes when the script's turn comes,** and sends a loan that names nobody. This replaced the plan's rules for ending a chain, its ballots and its fallback. A broken chain costs one round trip.
+- **A key with a lifetime is lent as an [offer](needless-refusals.md#wallets-with-lifetimes).** A decision with a revision proves that nobody has dated the part. Without that rule, each delivery of the chain waited for a commit.
 
 | Fault | Why the answer stays right |
 | --- | --- |
-| The lender's leader dies | A loan counts only if a majority holds its proposal under the same ballot. So the successor inherits the whole chain at the same timestamps, and may abandon none of it. If it votes, that decides nothing without the decider's vote. |
-| The decider's leader dies | Its log has a prefix of the chain's deliveries. Its successor has no scripts and counts no loans, so the rest get ordinary votes. |
-| A wallet's shard dies | The decider abandons that sale, and the chain goes on without it. Neither hot key is in doubt. |
-| The decider's whole shard is down | The lent keys stay locked. This is a new cost, since a turn holds only one sale's keys, so bound a chain's keys. |
+| The lender's leader dies | A loan counts only if a majority holds its proposal under the same ballot. The successor inherits the chain at the same timestamps, and may abandon none of it. |
+| The decider's leader dies | Its log has a prefix of the chain. Its successor has no scripts, so the rest get votes. |
+| A wallet's shard dies | The decider abandons that sale. The lender lends again for the next, naming the one before. |
+| A slot moves, or a database is flushed | That lock is not passed, and a key that has gone is not lent. |
+| The decider's whole shard is down | The lent keys stay locked, as a voted key does. |
 
-The [prototype](patches/deciders-and-loans.patch) sold 4,280 a second with chains and 196 without, and was never run under faults. A read or plain write of a lent key waits for the chain ahead of it, and stops it for a round trip.
-So does a change of decider, as when journeys use trains A and B, and B and C. Measure both before trusting the rate. Turns stay, for keys that are named after a counter on another shard, and for slow scripts.
+## Checks
 
-Files: a new `delivery/loans.rs` with a type for each side, `conflicts/scripts.rs`, `multicast/src/learner.rs`, `offers.rs`, `abandoning.rs` and `script/contention.rs`.
+The seeds' scripts now write drawn values elsewhere, and half of the contended seeds have two hot shards. About 20,000 seeds passed with loans, also with moves, resizing, databases, lifetimes and real storage.
+The exhaustive search has 12 new cases, with revisions, loans and lifetimes on either shard. They ran without a stall only.
+There are 23 new mutants. `skein bench --event` has the sales, and a cluster test runs two of them, with all four copies, through paused and killed leaders on both sides.
 
-Mutants: `LoanCountsAsAVote`, `LoanPassesAnotherDecidersLoan`, `LoanPassesAnUncommittedDelivery`, `LoanCountsBeforeItsPredecessor`, `ChainOutlivesAVote`, `ChainOutlivesABallot`, `LenderAbandons`, `LenderDeliversOutOfOrder`.
+Two counters no longer need turns, so the tests of turns run that script at level 3. A queue of jobs no longer fails on 3 ms links, so the test of that open bug has 4 ms.
 
-| Rejected | Why |
+## Wrong guesses
+
+- **"Other values no longer keep a script in line."** The simulated job queue then had 4 to 9 refusals. Its runs also look each job up in a hot hash, and such scripts now stay in line once they are there.
+- **Some nodes in line, and others not, is worse than either.** A turn holds back scripts that have proposed on a second hot shard, and those block its holder there, so a turn took 60 δ.
+  The starved requests had only lost before they had a decider. They now get a third attempt, and may guess in it. The queue then took 1,299 δ in place of 3,086, or as long as before if its hash is on a third shard.
+- **A new mark reshuffled every seed,** since each drew a number. Marks at the end of the list no longer do.
+- **Three mutants survived their first tests,** whose faults came before any chain had formed.
+
+## Rejected
+
+| Option | Why |
 | --- | --- |
-| Letting votes on appends pass each other, as adds do | Appends do not commute. A later one could be answered while an earlier one lacks a lock elsewhere, which is [the anomaly that votes prevent](../docs/multicast.md#why-it-is-strictly-serializable). |
-| Batching many clients' sales, with one turn for each batch | It needs no new vote. But each sale then waits for all other riders' shards, so the multicast is no longer genuine. Batches of sales with the very same shards are genuine, but shrink as the cluster grows. It is the fallback if chains break too often. |
+| `redis.later(seat)`, a hole that the script names | It changes the script, and `'seat ' .. seat` would not work. |
+| A second round of votes on the new steps | The train is held for a round trip, which is the line again. |
+| Letting votes on appends pass each other | A later one could be answered while an earlier one lacks a lock elsewhere, which is [the anomaly that votes prevent](../docs/multicast.md#why-it-is-strictly-serializable). |
+| Batching many clients' sales | Each would wait for all other riders' shards, so the multicast would not be genuine. |
 | Moving hot slots to one shard | It takes seconds, and a train that shares journeys with many others pulls them all there. |
+
+## What is still slow, or unchecked
+
+- **Loans to different deciders do not pass each other.** So one outbox for trains on many shards, or journeys on A and B beside B and C, pass about one sale in each round trip. That was not measured.
+- **A read or plain write of a lent key** waits for the chain ahead of it, and stops it for a round trip.
+- **A hot value that chooses a key or an amount** on a shard that lends nothing still waits in line.
+- **Batches and shared pipelines get no loans,** and batches no revisions.
+- **After a forced recovery of the decider's shard,** a lender may have the outcome of one sale and not of its predecessor, which the decider has lost. Its replicas would then [stop at a mismatch](../docs/verdict-mismatch.md). That was only reasoned, and no seed has shown it.

@@ -20,7 +20,7 @@ The first patch moved the reply in every run of a decider, and sold 4,238 a seco
 
 No level is needed. Only the resulting steps are logged, and any leader certifies a reply on any shard. A decider of 0.3.0 still sends such a script to the line.
 
-One such cliff is left: a script whose number of calls varies from run to run before it writes to another shard. [Hot sales](../hot-sales.md#2-amended-outcomes) proposes its cure.
+One such cliff was left: a script whose number of calls varies from run to run before it writes to another shard. [Revised parts](../hot-sales.md#2-revised-parts) have cured it.
 
 ## Test
 

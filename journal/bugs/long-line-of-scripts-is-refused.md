@@ -13,7 +13,7 @@ They [take turns](../contended-scripts.md), and a turn takes 5 to 15 message del
 
 ## Fix
 
-None. [Fewer scripts need turns now, and turns no longer hold each other up](../needless-refusals.md). Keys with one `{tag}` need none.
+None. [Fewer scripts need turns now, and turns no longer hold each other up](../needless-refusals.md). Keys with one `{tag}` need none, and nor do most scripts with [two hot shards](../hot-sales.md).
 
 ## Test
 
@@ -25,4 +25,4 @@ None.
 
 ## Attempts that failed
 
-[Loans](../contended-scripts.md#the-options) reached 4,280 a second in a prototype that was never run under faults.
+[Loans](../hot-sales.md#4-loans) cure the queue whose messages are on its own shard. They do not help if each job is looked up in a large hash on another.
