@@ -25,7 +25,7 @@ They now leave at 85%, and come back once both threads have *averaged* under 75%
 To fit into a phase, the mean was over a quarter of a second here. The host withheld 2.8 cores from the first run.
 
 At 120,000 such a build's leaders take 85% or more, so they stay apart and **nothing is gained**: limits of 80 and 75% made no difference there. Limits of 92 and 95% saved 2.4 to 6.5, with no slack left. The compiler's profile
-should bring those leaders to about 68% (calculated). I did not measure the two together.
+should bring those leaders to about 68% (calculated). I did not measure the two together, nor stock clients or scripts, whose frontends now also split later.
 
 ## The log writer
 
