@@ -50,6 +50,10 @@ and the test `laggards` fails if any of the three is put back.
 There is still a limit. A loan holds 1 GiB of log, or 32 checkpoints, and a copy goes at 200 MiB/s. If a shard writes more than that
 during one copy, the rebuild starts over. Here the log files reached 290 MiB during the copy, so 33 GB should fit, though not by a wide margin.
 
+A later release sends no table twice, so starting over is no longer from nothing. With `memory` at 16 MiB, a wiped follower copied 1 GB in 14 s under writes, found the log gone, copied the newer tables in 3 s, and then caught up.
+That is one run, on an overloaded machine. Each further copy is shorter as long as the store writes more slowly than the link carries. **A rebuild by one copy is not built:** the log that a leader lends is in its memory,
+so it would have to be served from the disk. And a copy that breaks off still drops the tables that it has received.
+
 ## The log of a shard with a follower down
 
 The log kept for a missing follower was bounded by the size of its blocks. But a save takes a page however small it is, so a
