@@ -38,7 +38,7 @@ And the exhaustive search, which has no heartbeats, stopped reaching a second vo
 
 A script that has waited may take a further key in its turn. It cannot if an inherited or voted write claims that key. It can pass this leader's own write if that is overdue, has had no vote, and has meanwhile got a higher timestamp. That needs syncs of over 0.7 s beside a fast clock, and was only reasoned, not staged.
 
-A tester then tried to stage it, in 7,200 draws of slow saves, held links and a fast clock, with a script or a `SET` 2 to 3 s after the write. In 58 the write was still open then and both committed, always in the right order.
+A model then tried to stage it, in 7,200 draws of slow saves, held links and a fast clock, with a script or a `SET` 2 to 3 s after the write. In 58 the write was still open then and both committed, always in the right order.
 The likely reason is that a sweep either abandons an overdue write, or keeps it and marks it as voted, and no script takes a key from a voted write. That leaves one which the throttle holds until its followers have it.
 No draw was shown to reach that, and the search was never seen to fail, so the case is not ruled out.
 

@@ -134,3 +134,24 @@ A model that had written none of these changes read each difference. It ran no m
 | The memory of simulated stores | Tiny budgets join none and 1 MiB | Wider. Stores with no memory are rarer, but the new ones have no shared filters either. |
 | `a_history_that_outgrows_memory_shows_in_the_report` | It bounds the memory, and no longer expects more reads of a full store | The former assertion described the fault that was cured. It is no fault test. |
 | The model of compactions | It allows 2.9 writes of each byte at 33 GB, where it allowed 2.6 at 30, and 3.8 for 3.0 at 100 GB | **Looser, on purpose:** that is the price of fewer runs, whose bound it tightens. |
+
+## Hot sales, carriers and pacing
+
+This is a model's review of every existing check that changed from d9c097c2 to 6a557cb7. That model wrote none of it. It only read, and ran no test or mutant.
+It agrees with the four verdicts above. No mutant's name was removed, and `load-failures.txt` and the limits of `skein-imports` are unchanged.
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `a_script_commits_although_plain_writes_keep_changing_both_its_keys`, `a_line_outlives_its_leader_and_a_node_that_waits_in_it` | c67869c3 moved them to level 3, where two counters still need turns | **Looser without need.** Neither asserts a turn, so both could run at level 4 too. |
+| Three other tests of turns, and the mutant `TurnsAtManyKeys` | The same move | As strict for turns. The load test of scripts now runs at both levels. |
+| The expected failure of a job queue | It needs links of 4 ms, not 3 | As strict. No test demands success at 3 ms. |
+| A simulated power cut's `FLUSHALL` | Where numbered databases are used, it has a step for each | As strict. A node that may be at level 4 refuses to begin the former request, and a bound leader rejects one that had begun. `old_flushes` tests that, and runs without databases still send it. |
+| Random seeds | One in seven uses carriers. Half of those with contention run scripts with two hot shards | Wider, but a seed plays differently, and turns are rarer. New marks leave the other draws alone. |
+| The checker of genuineness | It opens parcels, and knows loans | Stricter: it checks each carrier too. |
+| The audit of sessions | A sale's reply may omit lengths | Only the new kinds do. It still checks which keys were written. |
+| `skein-lab fleet` | Its defaults add a cost for each packet, noisy generators and carriers | The existing tests set the former values. The command's earlier figures need `--tunnel 0us --generators 0 --budget-cores 0`. |
+| The exhaustive search | Its property gains a condition | Stricter. The new cases, of revisions and loans, get no stall in CI. |
+| `acknowledgments_wait_for_the_answer_but_answers_wait_for_nothing` | Its second block has `FLUSHDB` for `INCR` | As strict: the block still takes a round of its own. |
+| Other mutants, transcripts of tokens, tests of headcounts, the audit of events | New anchors, encodings and cases | As strict, or stricter. |
+
+It also read revisions, shares, loans, plain replay, filters, fences and carriers, for failovers, moves and level 3. It found no schedule that loses data or gives a wrong answer.

@@ -15,6 +15,7 @@ A busy leader was [passive](../passive-leaders.md): it got no votes, and the del
 Passive leaders are deleted, with their flag in the proposal, their two marks and their two mutants. Every leader gets every vote again.
 
 A vote that is still on its way when its whole shard dies can leave a key in doubt, although the delegate has received its own copy. That takes one message delay, and only a further round before each reply could close it.
+[Carriers](../carriers.md#what-it-costs) have since widened that window while a leader is over its budget of packets.
 
 ## Test
 
