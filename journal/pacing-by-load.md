@@ -110,6 +110,7 @@ I did not find why the run at 140,000 left bookings unanswered, and it had no co
 
 - **Strangers.** Clients that wait for each answer lose throughput to longer rounds, and gain nothing if other programs keep the machine busy. The tests of a busy CI are such a case.
   So the pressure is bounded by the node's own CPU. Nine nodes on 32 cores feel none until each uses over half a core.
+  With 3 × 3 on a machine at a load of 65 to 90, four alternating pairs each gave 101 to 104 `SET`s a second for one client, against 89 to 126 without the rule. Eight got 575 to 648 against 445 to 570, and 64 got 3,090 to 4,010 against 2,480 to 3,830.
 - **Followers get a whole nap or none,** since part of one was only a further wake-up.
 - **A cap on lateness lost.** One noisy run had suggested turns of at most 0.7 ms while there is a core for each node. Near saturation that was never better than the old rule, whose turns then grow to 1.5 ms. I took it out.
 
