@@ -5,7 +5,8 @@
 //! one checkpoint frees is kept for the next.
 //!
 //! Left to itself, the allocator gives that memory back in whichever thread frees something once its time is up, which
-//! held up the event loop for 30 to 60 ms. So a thread of our own gets there first.
+//! held up the event loop for 30 to 60 ms. So that time is never up, and a thread of our own gives it back once the node is quiet. A busy
+//! node would only have to touch it again.
 //!
 //! What is kept is not always reused: buffers that grow, in several threads, leave gaps of the wrong sizes, and a flood of
 //! them can leave a gigabyte in seconds. So that thread also watches the resident set, and above a ceiling nothing is kept.
@@ -18,8 +19,10 @@ static ALLOCATOR: crate::magazines::Allocator = crate::magazines::Allocator;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-const KEEP_FREED_MS: std::ffi::c_long = 60_000;
+const KEEP_FREED_MS: std::ffi::c_long = 2_000_000_000;
 const GIVE_BACK_EVERY: Duration = Duration::from_secs(30);
+/// A node is quiet if it has used less than one part in this many of a core.
+const QUIET_SHARE: u32 = 10;
 
 /// The ceiling is twice the budget for caches and this much, which ordinary load stays under.
 const CEILING_MARGIN_BYTES: u64 = 512 << 20;
@@ -38,12 +41,16 @@ pub fn keep_freed_memory() {
 pub fn give_back_in_the_background(memory_bytes: u64) -> io::Result<()> {
     let ceiling_bytes = memory_bytes.saturating_mul(2).saturating_add(CEILING_MARGIN_BYTES);
     let watch = move || {
-        let mut given_back = Instant::now();
+        let (mut looked_at, mut used) = (Instant::now(), cpu_time());
         loop {
             let room_bytes = ceiling_bytes.saturating_sub(resident_bytes().unwrap_or(0));
-            if room_bytes == 0 || given_back.elapsed() >= GIVE_BACK_EVERY {
+            let mut is_quiet = false;
+            if looked_at.elapsed() >= GIVE_BACK_EVERY {
+                is_quiet = cpu_time() - used < looked_at.elapsed() / QUIET_SHARE;
+                (looked_at, used) = (Instant::now(), cpu_time());
+            }
+            if room_bytes == 0 || is_quiet {
                 give_back();
-                given_back = Instant::now();
             }
             let pause = Duration::from_millis(LEAST_PAUSE_MS.max(room_bytes / GROWTH_BYTES_PER_MS));
             thread::sleep(pause.min(GIVE_BACK_EVERY / 2));
@@ -55,8 +62,16 @@ pub fn give_back_in_the_background(memory_bytes: u64) -> io::Result<()> {
 #[expect(unsafe_code, reason = "the allocator has no safe interface for this")]
 fn give_back() {
     crate::magazines::release_shared_blocks();
-    // SAFETY: any thread may call this at any time, and it touches only memory that is free.
-    unsafe { libmimalloc_sys::mi_collect(true) }
+    // SAFETY: any thread may call these at any time, and they touch only memory that is free.
+    unsafe {
+        // The allocator ignores a thread that it has never served, and the magazines may have served all that this one has asked for.
+        libmimalloc_sys::mi_thread_init();
+        libmimalloc_sys::mi_collect(true)
+    }
+}
+
+fn cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// Only Linux says.
@@ -65,9 +80,29 @@ fn resident_bytes() -> Option<u64> {
     Some(pages * rustix::param::page_size() as u64)
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
+#[cfg(target_os = "linux")]
 mod tests {
     use super::*;
+
+    /// It runs in a process of its own, whose resident set no other test changes.
+    #[test]
+    fn a_thread_that_only_the_magazines_have_served_can_give_memory_back() {
+        const ALONE: &str = "SKEIN_TEST_IS_ALONE";
+        if std::env::var_os(ALONE).is_none() {
+            let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+            let output = again.arg("only_the_magazines_have_served").env(ALONE, "").output().unwrap();
+            let said = String::from_utf8_lossy(&output.stdout);
+            return assert!(said.contains("ok. 1 passed"), "{said}");
+        }
+        keep_freed_memory();
+        let small: Vec<_> = (0..64 * 256).map(|number| vec![1_u8; 8 * (1 + number % 256)]).collect();
+        let large: Vec<_> = (0..100).map(|_| vec![1_u8; 5 << 18]).collect();
+        drop(std::hint::black_box((small, large)));
+        let kept_bytes = resident_bytes().unwrap();
+        thread::spawn(give_back).join().unwrap();
+        assert!(resident_bytes().unwrap() + (50 << 20) < kept_bytes);
+    }
 
     #[test]
     fn freed_memory_is_not_kept_above_the_ceiling() {
