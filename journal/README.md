@@ -135,6 +135,7 @@ The `Status:` line under each title says whether the entry still applies.
 - [Packets, wake-ups and syncs](packets.md)
 - [Pacing](pacing.md)
 - [Pacing by the machine's load](pacing-by-load.md)
+- [The bursts that lose runs of 60 s](bursts.md)
 - [Reads in two delays, again](two-delay-reads.md)
 - [The fixed cost of a shard](cheap-rounds.md)
 - [Where a slow request waited](traces.md)

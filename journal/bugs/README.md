@@ -450,6 +450,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [On a slow link, a large request of two shards was refused however often it was sent](large-cross-shard-request-refused-for-ever.md)
 - [A request whose transfer took longer than its deadline was always refused](long-transfer-is-always-refused.md)
 - [A backlog lost its prefetched records, and so lasted](backlog-loses-its-prefetches.md)
+- [Freed memory was given back by whichever thread was busy](freed-memory-is-given-back-by-busy-threads.md)
 - [One request stopped all others of the Rust client for ever](client-resends-one-request-for-ever.md)
 - [A shard with a small disk never gave the saved answer of a commit](small-disk-refuses-a-saved-answer.md)
 - [The Rust client restarts a large request for ever on a link slower than 100 kB/s](client-restarts-a-slow-upload-for-ever.md)
