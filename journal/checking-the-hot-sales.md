@@ -22,6 +22,8 @@ The same seed passed on d9c097c2 and on a build without loans, once each, on a s
 | Random pipelines of scripts and blocks, beside the same requests sent one at a time, in one run to 0.3.0 | The same replies and data. Resends and `WITHREPLY` repeat the first reply | 32,399 requests, 19,851 resends |
 | Tables of each release on the other's program, through snapshots and damage, with 16 MiB of memory | Lookups, scans and ranges give what was written | 2 runs, of 180,000 keys. They mostly read one replica |
 
+Five more rounds of the record then ran on ce0a81e6, which has all of these changes, and held. They had 85,257 requests, 404 of them in chains of loans, an upgrade from 0.3.0 and 18 restores. None had `total-order` delivery.
+
 A liar between the clients and the cluster told eleven new kinds of lie, such as another seat in the list, or two neighbours of a pipeline swapped. The record caught each kind, though not every lie, since some change nothing.
 The checks of crowds and of the lent counter also failed when their records were falsified. Those of pipelines and of tables were never made to fail on purpose.
 
