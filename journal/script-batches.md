@@ -73,37 +73,40 @@ Two patterns had become 30 to 90 times slower when [the code that raced the 2 s]
 
 ## Measurements
 
-These are rough. Each is one run of a second, with a build that is only partly optimised, three nodes on one disk, and a shared machine whose load average was 100 or more. Valkey ran there too, with `appendfsync always`.
-The "before" figures in the text above come from other runs. A client sends 100 at a time and waits for all of them.
+These are medians of three short runs of release builds, d9c097c2 and b5e6baa3 in turn, on one quiet machine of 32 cores. The second also holds other changes. Three nodes kept their data in memory, with 0.5 ms added to each sync,
+and so did Valkey 9.1, with `appendfsync always`. A client sends 100 at a time and waits for all of them. Runs of one build often differ by a third. The gap is Valkey's rate over Skein's, within a run.
 
-| One connection, no delay | Valkey, a second | Skein, a second | Gap | Aim |
+| One connection, no delay | Before, a second | After | Gap | Aim |
 | --- | --- | --- | --- | --- |
-| Sales with tokens, any train | 19,528 | 4,728 | 4.1 | 5 |
-| Sales with tokens, one train | 17,000 | 2,881 | 5.9 | 5 |
-| `LMOVE` | 82,000 | 15,361 | 5.3 | 15 |
-| A script, then `GET` | 98,000 | 5,787 | 17 | 15 |
-| Scripts | 120,000 | 6,277 | 19 | 15 |
-| `GET` | 411,000 | 13,473 | 30 | 15 |
-| A rate limiter | 40,000 | 263 | 151 | 15 |
-| `PTTL` | 441,000 | 1,873 | 235 | 15 |
-| `TTL` | 289,000 | 989 | 292 | 15 |
+| Sales with tokens, any train | 472 | 10,699 | 3.0 | 5 |
+| Sales with tokens, one train | 419 | 12,087 | 2.6 | 5 |
+| `LMOVE` | 12,692 | 16,717 | 6.1 | 15 |
+| `GET` | 35,239 | 46,173 | 7.3 | 15 |
+| Scripts | 14,535 | 19,138 | 9.3 | 15 |
+| A script, then `GET` | 970 | 15,396 | 11 | 15 |
+| `TTL` | 13,118 | 14,436 | 30 | 15, missed |
+| `PTTL` | 3,337 | 3,382 | 106 | 15, missed |
+| A rate limiter | 489 | 690 | 107 | 15, missed |
 
-The aim on 1 ms links was 5,000 sales a second on one connection. These runs did not reach it.
+The aim on 1 ms links was 5,000 sales a second on one connection. It was missed: the runs for any train gave 3,556 to 4,636.
 
-| Sales a second, 1 ms links | 1 connection | 4 | 16 |
+| Sales a second on 1 ms links, before and after | 1 connection | 4 | 16 |
 | --- | --- | --- | --- |
-| Any train | 3,525 | | |
-| One train | 4,497 | 6,267 | 9,044 |
-| Five trains | | 5,537 | |
-| Uneven trains | 3,671 | 4,776 | 1,443 |
-| A tenth declined | 2,023 | 2,679 | |
-| Two legs | | 90 | |
+| Any train | 135 to 4,324 | | |
+| One train | 112 to 4,439 | 366 to 9,381 | 1,139 to 12,618 |
+| Five trains | | 440 to 9,824 | |
+| Uneven trains | 139 to 3,829 | 498 to 6,703 | 1,368 to 5,393 |
+| A tenth declined | 104 to 3,348 | 314 to 6,193 (one run gave 2,756) | |
+| Two legs | | 121 to 124 | |
 
-On those links 1,000 pipelined `BLPOP`s took 0.09 s, and 1,000 pairs of `SET` and `CLIENT ID` 0.18 s.
+On those links 1,000 pipelined `BLPOP`s take 0.08 s. 1,000 pairs of `SET` and `CLIENT ID` take 0.13 s, where they took 4.1 s. 48 buyers of the railway example on one train went from 401 sales a second to 1,918.
+The Node example's `rush.js` reached only 835 orders a second (827 to 1,446), and we have not found out why.
+
+Fifty connections that do not pipeline went from 10,425 sales a second to 9,969, without delay. The ranges overlap, but the new build was the slower in all three pairs, so a cost of a few percent is not ruled out.
 
 ## What stands in the way
 
-- **Pipelines that read lifetimes on several shards are no faster than before.** A connection's reads take effect in order, and two shards' clocks cannot be compared more closely than a message's delay. So each change of shard takes a round.
+- **Pipelines that read lifetimes on several shards gain little or nothing.** A connection's reads take effect in order, and two shards' clocks cannot be compared more closely than a message's delay. So each change of shard takes a round.
   That is the `TTL`, `PTTL` and limiter rows. We know no cure that keeps the promise.
 - **A batch that only reads takes two rounds,** one to fetch and one to check.
 - **Several connections whose sales each need two hot shards fall back to single sales.** That is a journey of two legs, or a drawn seat that is written on another shard. Such a member fits no share, and a batch takes no loans.
