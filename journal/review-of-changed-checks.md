@@ -142,7 +142,7 @@ It agrees with the four verdicts above. No mutant's name was removed, and `load-
 
 | Check | Change | Verdict |
 | --- | --- | --- |
-| `a_script_commits_although_plain_writes_keep_changing_both_its_keys`, `a_line_outlives_its_leader_and_a_node_that_waits_in_it` | c67869c3 moved them to level 3, where two counters still need turns | **Looser without need.** Neither asserts a turn, so both could run at level 4 too. |
+| `a_script_commits_although_plain_writes_keep_changing_both_its_keys`, `a_line_outlives_its_leader_and_a_node_that_waits_in_it` | c67869c3 moved them to level 3, where two counters still need turns | **Looser without need.** Neither asserts a turn, so both could run at level 4 too. They now do, and pass. |
 | Three other tests of turns, and the mutant `TurnsAtManyKeys` | The same move | As strict for turns. The load test of scripts now runs at both levels. |
 | The expected failure of a job queue | It needs links of 4 ms, not 3 | As strict. No test demands success at 3 ms. |
 | A simulated power cut's `FLUSHALL` | Where numbered databases are used, it has a step for each | As strict. A node that may be at level 4 refuses to begin the former request, and a bound leader rejects one that had begun. `old_flushes` tests that, and runs without databases still send it. |

@@ -218,14 +218,17 @@ fn scripts_that_race_for_a_stock_on_two_shards_sell_all_of_it() -> TestResult {
 
 #[test]
 fn a_script_commits_although_plain_writes_keep_changing_both_its_keys() -> TestResult {
-    let mut crowd = Crowd::at(WITHOUT_LOANS, TWO_COUNTERS, 1, "set wallet 900")?;
-    let mut writes = Vec::new();
-    for _ in 0..60 {
-        writes.extend([crowd.cluster.ask("s0a", "add n0 1")?, crowd.cluster.ask("s1a", "add n1 1")?]);
-        crowd.run(1, false)?;
+    for level in [WITHOUT_LOANS, Level::NEWEST] {
+        let mut crowd = Crowd::at(level, TWO_COUNTERS, 1, "set wallet 900")?;
+        let mut writes = Vec::new();
+        for _ in 0..60 {
+            writes.extend([crowd.cluster.ask("s0a", "add n0 1")?, crowd.cluster.ask("s1a", "add n1 1")?]);
+            crowd.run(1, false)?;
+        }
+        ensure(matches!(crowd.answers[..], [(_, Some(_), _)]), (level, &crowd.answers))?;
+        writes.into_iter().try_for_each(|write| crowd.cluster.wait_for(write).map(drop))?;
     }
-    ensure(matches!(crowd.answers[..], [(_, Some(_), _)]), &crowd.answers)?;
-    writes.into_iter().try_for_each(|write| crowd.cluster.wait_for(write).map(drop))
+    Ok(())
 }
 
 #[test]
@@ -252,8 +255,11 @@ fn a_dead_wallet_shard_stops_no_other_buyer() -> TestResult {
 
 #[test]
 fn a_line_outlives_its_leader_and_a_node_that_waits_in_it() -> TestResult {
-    for victim in ["s1a", "s0a", "s2b"] {
-        let mut crowd = Crowd::at(WITHOUT_LOANS, TWO_COUNTERS, 27, "set wallet 900")?;
+    for (level, victim) in [WITHOUT_LOANS, Level::NEWEST]
+        .into_iter()
+        .flat_map(|level| ["s1a", "s0a", "s2b"].map(|victim| (level, victim)))
+    {
+        let mut crowd = Crowd::at(level, TWO_COUNTERS, 27, "set wallet 900")?;
         crowd.run(100, true)?;
         crowd.cluster.world.crash(node(victim)?, 0);
         crowd.answers.clear();
@@ -262,7 +268,7 @@ fn a_line_outlives_its_leader_and_a_node_that_waits_in_it() -> TestResult {
             let own = Vec::from_iter(crowd.answers.iter().filter(|it| it.0 == buyer));
             ensure(
                 own.len() >= 2 && own.iter().all(|(_, number, _)| number.is_some()),
-                (victim, buyer, own),
+                (level, victim, buyer, own),
             )?;
         }
     }
