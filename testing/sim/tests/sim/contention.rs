@@ -371,6 +371,33 @@ fn a_decider_dates_a_script_that_meets_a_deadline_within_its_first_millisecond()
     ensure(cluster.lines.iter().any(|line| line.text == "(DecidedLast)"), "no decider")
 }
 
+/// The second script guesses that `x0` is missing. That is true only by the first one's delivery, which its leader may take to its end.
+#[test]
+fn a_script_gets_no_vote_on_a_delivery_that_may_be_lost() -> TestResult {
+    let taking = "local seat = redis.call('GET', KEYS[1]) redis.call('DEL', KEYS[1]) redis.call('ADD', KEYS[2], -3) return seat";
+    let looking = "redis.call('ADD', KEYS[2], -3) return redis.call('GET', KEYS[1]) and 1 or 0";
+    for (later, cut) in (0..4).flat_map(|later| (0..12).map(move |cut| (later, cut))) {
+        let mut cluster = TestCluster::new(settings(3))?;
+        cluster.call("s1a", "set x0 seat, set w1 9, set w2 9")?;
+        cluster.run(5 * DELAY_US)?;
+        // So both are proposed before the first can be delivered.
+        cluster.world.hold(node("s1a")?, node("s0a")?, 8 * DELAY_US);
+        let first = cluster.eval("s0b", taking, &["x0", "w1"].map(String::from))?;
+        cluster.run(later * DELAY_US + DELAY_US / 2)?;
+        let second = cluster.eval("s0c", looking, &["x0", "w2"].map(String::from))?;
+        cluster.run(cut * DELAY_US)?;
+        for follower in ["s0b", "s0c"] {
+            cluster.world.cut(node("s0a")?, node(follower)?, 100 * DELAY_US);
+        }
+        cluster.run(20 * DELAY_US)?;
+        cluster.world.crash(node("s0a")?, 0);
+        cluster.run(1_000 * DELAY_US)?;
+        ensure([first, second].iter().all(|&it| cluster.world.reply(it).is_some()), (later, cut))?;
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_decider_does_not_count_the_vote_of_a_deposed_leader() -> TestResult {
     let source = "redis.call('REQUIRE', KEYS[2], 'GE', 3) redis.call('ADD', KEYS[2], -3) return redis.call('INCRBY', KEYS[1], 1)";
