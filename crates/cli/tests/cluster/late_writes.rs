@@ -254,11 +254,13 @@ fn no_write_lands_behind_a_long_pipeline(locked: bool) {
 }
 
 #[test]
+#[ignore = "on a swamped machine the pipeline can end before the overwrite, so `.ci/run` runs it alone"]
 fn no_write_lands_behind_a_long_pipeline_that_never_stalls() {
     no_write_lands_behind_a_long_pipeline(false);
 }
 
 #[test]
+#[ignore = "on a swamped machine the pipeline can end before the overwrite, so `.ci/run` runs it alone"]
 fn no_write_lands_behind_a_long_pipeline_that_never_stalls_with_tls() {
     no_write_lands_behind_a_long_pipeline(true);
 }

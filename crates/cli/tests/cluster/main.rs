@@ -1,6 +1,6 @@
 //! The `skein` binary, as real processes on real ports and disks.
 //!
-//! No test here depends on speed. Each waits for what it needs, with timeout enough for a busy laptop.
+//! Each test waits for what it needs, with timeout enough for a busy laptop. The few that need a calm machine are marked `#[ignore]`.
 
 #![allow(clippy::unwrap_used, reason = "in a test's helper too, a panic is the right way to fail")]
 
