@@ -3,9 +3,37 @@
 Status: current.
 
 A booking's CPU has no hot spot: it is spread over thousands of functions on five kinds of thread. That is the case in which a compiler gains most from knowing which
-branches are taken. `scripts/build-optimized` builds a program that counts them, trains it, and builds again.
+branches are taken. A *profile* holds those counts.
 
-## What each option gains
+## The decision
+
+The profile is committed, as `.cargo/skein.profdata`. A wrapper around rustc, `.cargo/rustc-with-profile`, gives it to a plain `cargo build --release`. `scripts/train-profile` records it, and `scripts/check-profile` is its step in CI.
+
+Until 0.3.0 a script trained and built a second program, and the default build had no profile. There were two reasons. Training takes clusters, ports and two minutes, which `cargo build` must not need.
+And a committed profile is tied to one compiler, and goes stale silently. The cost was that the usual command built the slower program. Now a build needs no training, and CI says when the compiler or more than 500 lines have changed since the recording. That is an error only in a version that is to be released.
+
+- `llvm-profdata merge --sparse` cut the file from 23 MB to 4.6. It leaves out the code that never ran, so that is optimised as usual, and not for size.
+- `cargo install --git` does not read `.cargo`, and so gets no profile. Nor does a build with `RUSTC_WRAPPER` set.
+
+## Its gain alone
+
+4cd2d9ab was built with its fresh profile and without. The two ran in turn on a 32-core machine, three times each: `scripts/measure --shards 8 --rate 120000 --duration 10s`. All audits were clean.
+
+| Build | CPU, µs | Median, ms | Cross-shard p99, ms |
+| --- | --- | --- | --- |
+| Without the profile | 130, 134, 121 | 22.0, 22.5, 21.1 | 38.8, 51.3, 38.9 |
+| With it | 104, 112, 103 | 17.3, 20.2, 17.5 | 31.0, 118, 32.3 |
+
+It saves 20, 16 and 15% of the CPU. Each build missed the bound in the second round. The training includes this benchmark, with other seeds, so other traffic may gain less. [The figures](figures-at-level-4.md) has the whole runs.
+
+## What went wrong
+
+- The wrapper was first run by dash, which drops variables with hyphens in their names, such as Cargo's `CARGO_BIN_EXE_skein-lab`. Now bash runs it.
+- A truncated profile crashes rustc. So the wrapper compares the file with a checksum, and builds without it if they differ.
+
+`scripts/check-profile` tries both cases on a small crate.
+
+## What each option gained earlier
 
 Five builds of a6bc4e16 ran in turn on a quiet 32-core machine, three times each: `scripts/measure --shards 8 --rate 60000 --duration 8s`. All audits were clean.
 
@@ -19,13 +47,9 @@ Five builds of a6bc4e16 ran in turn on a quiet 32-core machine, three times each
 
 The first round was disturbed: the host withheld 70 s of CPU, and syncs took up to 2.7 ms. Slow syncs make larger batches, which is why its 169 and 161 are so low.
 
-- The profile gains about 10%. I had expected 17 to 20%, which a prototype reached by training on this one workload at lower rates.
+- The profile gained about 10% then. I had expected 17 to 20%, which a prototype reached by training on this one workload at lower rates.
 - Fat LTO gains about 4% alone, and nothing beside the profile. It makes every release build much slower, so it stays off.
 - x86-64-v3 gains nothing that these runs resolve, and such a program dies on older processors. `RUSTFLAGS` passes through, for whoever wants to try it.
-
-## Why it is not the default build
-
-A profile in the repository would go stale with each change, silently, and is tied to one compiler. Training takes clusters, ports and two minutes, which `cargo build` must not need.
 
 ## The training
 
