@@ -155,3 +155,15 @@ It agrees with the four verdicts above. No mutant's name was removed, and `load-
 | Other mutants, transcripts of tokens, tests of headcounts, the audit of events | New anchors, encodings and cases | As strict, or stricter. |
 
 It also read revisions, shares, loans, plain replay, filters, fences and carriers, for failovers, moves and level 3. It found no schedule that loses data or gives a wrong answer.
+
+## Writes behind a long pipeline
+
+`no_write_lands_behind_a_long_pipeline_that_never_stalls_with_tls` failed twice at a load average near 300: the old write was there before the test overwrote it. It and its twin without TLS now run in CI's quiet step, unchanged.
+
+A model that had not made that change found both as strict there, although they no longer run under load. **It also found my explanation incomplete.** I had blamed a late overwrite, but a correct node refuses a departed client's write however late one looks.
+So I recorded when each client left and when its write landed, in 16 runs on three cores beside 6 to 150 spinning processes. Four of those runs timed out.
+
+- **One write came before its overwrite, 1.7 s after it was sent.** That is within the promise. The reads ahead of it must have ended early, presumably by refusals.
+- **Clients took up to 8.5 s to send their input and leave,** and the test waits only 3.5. The write of a client that is still there may land.
+
+No recorded write landed late. Each finding fits one of the two failures, but those recorded no times themselves.
