@@ -104,9 +104,17 @@ fn scripts_of_two_shards_that_ignore_the_id_do_not_conflict() -> TestResult {
     race(IGNORES_ID, 1)
 }
 
+/// At level 4 a decider can also mend a run whose id is stale.
 #[test]
 fn a_script_on_a_node_with_a_wrong_clock_commits_with_the_shards_time() -> TestResult {
+    [skein_data::Level::OLDEST, skein_data::Level::NEWEST]
+        .into_iter()
+        .try_for_each(commit_beside_a_wrong_clock)
+}
+
+fn commit_beside_a_wrong_clock(level: skein_data::Level) -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
+    cluster.level = level;
     cluster.set_clocks("s0a s0b s0c s1a", HOUR_MS)?;
     cluster.set_clocks("s1b", 2 * HOUR_MS)?;
     // The first commits its first run, which has guessed right that its counter is new. The others fetch the shard's time.
