@@ -46,3 +46,8 @@ The checks of crowds and of the lent counter also failed when their records were
 ## Not tried
 
 Full disks, S3, the healer, forced recoveries, and the folders of levels 1 and 2. The check of crowds does not ask whether a decline was true, which only the record does. Pacing and the choice of leaders were in the builds, but their code was not read.
+
+## On the release build
+
+Five more rounds ran on a release build of 35a15d62, with 233,605 requests. They had hot sales, an upgrade from 0.3.0, and outages beside carriers. Four held at once.
+The fifth had `FLUSHALL`s, and the checker's model of the feed did not know the op `flushdb`. Once it did, the same record held.
