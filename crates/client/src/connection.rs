@@ -1,11 +1,13 @@
 //! A plain connection, used the way a stock Redis client uses one.
 
 use std::io;
+use std::net::IpAddr;
+use std::sync::OnceLock;
 
 use bytes::{Buf, BytesMut};
 use skein_trust::{Credentials, Stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::script::ScriptEncoding;
 use crate::{Command, Error, Outcome, Reply, Token, Transaction};
@@ -25,9 +27,25 @@ pub struct Connection {
     input: BytesMut,
 }
 
+static SOURCE: OnceLock<IpAddr> = OnceLock::new();
+
+/// Makes all later connections of this process come from `source`. That is how a benchmark
+/// tells a cluster of `skein up --sites` where it is. Only the first call counts.
+pub fn connect_from(source: IpAddr) {
+    _ = SOURCE.set(source);
+}
+
+async fn dial(address: &str) -> io::Result<TcpStream> {
+    let Some(&source) = SOURCE.get() else { return TcpStream::connect(address).await };
+    let socket = if source.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.bind((source, 0).into())?;
+    let mut found = tokio::net::lookup_host(address).await?.filter(|it| it.is_ipv4() == source.is_ipv4());
+    socket.connect(found.next().ok_or(io::ErrorKind::AddrNotAvailable)?).await
+}
+
 /// Connects to any port of a node, and with `credentials` does so over TLS.
 pub(crate) async fn connect(address: &str, credentials: Option<&Credentials>) -> io::Result<Stream> {
-    let tcp = TcpStream::connect(address).await?;
+    let tcp = dial(address).await?;
     tcp.set_nodelay(true)?;
     let Some(credentials) = credentials else { return Ok(Stream::Left(tcp)) };
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host);

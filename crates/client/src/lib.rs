@@ -81,7 +81,7 @@ mod witnesses;
 
 pub use client::{Client, DEFAULT_RETRY_TIMEOUT};
 pub use command::Command;
-pub use connection::Connection;
+pub use connection::{Connection, connect_from};
 pub use error::Error;
 pub use http::HttpConnection;
 pub use map::ClusterMap;

@@ -29,7 +29,7 @@ pub use error::Error;
 pub use folder::{CONFIG_FILE, identities, issue_certificate, note_restored, publish_trust, retire_spare_of};
 pub use generation::made_at;
 pub use growth::{Growth, update_folder};
-pub use local::{Fault, Guard, LocalCluster, Ports, Spec, stop_when_orphaned};
+pub use local::{Fault, Guard, LocalCluster, Ports, SiteFault, Spec, stop_when_orphaned};
 pub use remote::{Answers, ClusterStatus, NodeReport, RemoteCluster, ShardStatus, Shards, Stuck, Turn, resp};
 pub use replacement::{
     Start, add_successor, add_successor_if, cancel_learner, keys_of_successor, promote_learner,

@@ -24,6 +24,7 @@ mod generation;
 mod origin;
 mod replacement;
 mod roster;
+mod sites;
 #[cfg(test)]
 mod tests;
 mod zone;
@@ -43,6 +44,7 @@ pub use address::{Address, is_same_host};
 pub use cluster_id::ClusterId;
 pub use origin::Origin;
 pub use replacement::{Assignment, ClaimRequest};
+pub use sites::Sites;
 pub use skein_format::FolderId;
 pub use zone::Zone;
 
@@ -62,6 +64,9 @@ pub struct Config {
     /// Injected one way on every link, to stand in for a network when all nodes share a machine.
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Duration::is_zero")]
     pub delay: Duration,
+    /// The sites that the nodes play, if they share a machine.
+    #[serde(default, skip_serializing_if = "Sites::is_empty")]
+    pub sites: Sites,
     /// How long the answer to a `ONCE` token is kept.
     #[serde(default = "default_keep_tokens", with = "humantime_serde")]
     pub keep_tokens: Duration,
@@ -94,6 +99,7 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub behind_proxy: bool,
     /// Whether all nodes run on one machine. A slow leader then keeps the lead, since no other replica would be faster.
+    /// It is off with [`sites`](Self::sites), whose nodes must act as they would on machines of their own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub one_machine: bool,
     /// Whether the cluster was made with keys. It is recorded here so that a folder that has lost them is not taken for an
@@ -260,6 +266,8 @@ pub enum ConfigError {
     OutOfRange { setting: &'static str, advice: &'static str },
     #[error("the cluster has no node `{id}`; use one of the ids in its config, such as `{example}`")]
     NoSuchNode { id: String, example: String },
+    #[error("the cluster has no {kind} `{name}`; {advice}")]
+    NoSuchSite { kind: &'static str, name: String, advice: String },
     #[error("the shard of {0} has been removed from the cluster; disable its service, and delete its data")]
     RemovedNode(String),
 }
@@ -270,6 +278,7 @@ impl Config {
         Self {
             cluster,
             delay: Duration::ZERO,
+            sites: Sites::default(),
             keep_tokens: default_keep_tokens(),
             keep_changes: default_keep_changes(),
             rollback_tolerance: None,
@@ -310,6 +319,7 @@ impl Config {
         self.validate_shape()?;
         self.validate_names()?;
         self.validate_founders()?;
+        self.sites.validate()?;
         for LearnerConfig { replaces, node } in &self.learners {
             if !self.nodes().any(|(_, old)| old.id == *replaces && old.generation < node.generation) {
                 return Err(ConfigError::BadLearner(node.id.clone()));

@@ -44,6 +44,15 @@ impl fmt::Display for Zone {
 }
 
 impl Zone {
+    /// These zones, as an option takes them.
+    pub fn list(zones: &[Self]) -> String {
+        Vec::from_iter(zones.iter().map(|zone| &*zone.0)).join(",")
+    }
+
+    pub(crate) fn is_any_repeated(zones: &[Self]) -> bool {
+        zones.iter().enumerate().any(|(at, zone)| zones[..at].contains(zone))
+    }
+
     /// Whether it looks like a slip of the hand for `other`. Zones that really differ do so in a number, in their last letter, or by a word.
     fn is_slip_for(&self, other: &Self) -> bool {
         let [own, others] = [self, other].map(|it| it.0.replace(|c: char| !c.is_alphanumeric(), ""));

@@ -27,6 +27,11 @@ pub trait Host {
     /// How many client connections the whole node has.
     fn connections(&self) -> usize;
 
+    /// A bit for each [site](Socket::site) whose clients are to hear nothing, as an injected fault.
+    fn cut_sites(&self) -> u32 {
+        0
+    }
+
     /// Counts one more new connection as waiting for its first answer.
     fn permit(&self) -> Permit;
 

@@ -47,6 +47,11 @@ pub trait Socket {
     fn addresses(&self) -> Option<(SocketAddr, SocketAddr)> {
         None
     }
+
+    /// The number of the site that the client plays, for the injected delay. It is 0 for the node's own.
+    fn site(&self) -> usize {
+        0
+    }
 }
 
 /// How far a connection's two streams have come, in bytes from their starts.

@@ -48,6 +48,7 @@ mod seals;
 mod security;
 mod settings;
 mod shutdown;
+mod sites;
 mod stats;
 mod steal_meter;
 mod switches;

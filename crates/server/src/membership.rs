@@ -24,6 +24,7 @@ use skein_storage::DataDir;
 
 use crate::error::Error;
 use crate::levels::OwnLevels;
+use crate::sites::SiteLinks;
 
 /// The name of the note in the data folder that lists the replacements.
 const NOTE: &str = "successors";
@@ -45,6 +46,7 @@ pub(crate) struct Membership {
     pub settings: BTreeMap<String, String>,
     pub started_ms: u64,
     pub levels: OwnLevels,
+    pub site_links: SiteLinks,
     own: NodeConfig,
     current: RwLock<Arc<Config>>,
     /// The replicas whose replacements it keeps to itself.
@@ -62,8 +64,21 @@ impl Membership {
         let (withheld, unplaced, saving) = Default::default();
         let levels = OwnLevels::new(dir.clone(), config.founding_level);
         let (settings, started_ms) = (config.settings(), crate::clock::unix_us() / 1_000);
-        let membership =
-            Self { me, own, settings, started_ms, levels, current, withheld, unplaced, config, dir, saving };
+        let site_links = SiteLinks::new(&config, &own);
+        let membership = Self {
+            me,
+            own,
+            site_links,
+            settings,
+            started_ms,
+            levels,
+            current,
+            withheld,
+            unplaced,
+            config,
+            dir,
+            saving,
+        };
         // If the note is lost, the first peer to connect supplies the same information.
         let mut noted = membership.learn(membership.dir.note(NOTE).unwrap_or_default().as_bytes());
         noted.extend(membership.unplaced.lock().iter().map(|&(place, _)| place));
@@ -114,6 +129,17 @@ impl Membership {
     /// The server that now acts as `node`, which must be [one of this cluster's](Self::contains).
     pub fn config_of(&self, node: NodeId) -> NodeConfig {
         self.current().node(node).clone()
+    }
+
+    /// The number of the site that `node` plays, or 0.
+    pub fn site_of(&self, node: NodeId) -> usize {
+        let has_site = !self.config.sites.is_empty() && self.contains(node);
+        if has_site { self.config.sites.number(self.current.read().node(node).zone.as_ref()) } else { 0 }
+    }
+
+    pub fn is_site_cut(&self, node: NodeId) -> bool {
+        let cuts = self.site_links.cuts();
+        cuts != 0 && cuts >> self.site_of(node) & 1 == 1
     }
 
     pub fn contains(&self, node: NodeId) -> bool {

@@ -2,7 +2,10 @@
 
 use std::path::PathBuf;
 
-use skein_cluster::Fault;
+use anyhow::bail;
+use clap::ValueEnum;
+use clap::builder::PossibleValuesParser;
+use skein_cluster::{Fault, SiteFault};
 
 use crate::options::open_local;
 
@@ -12,11 +15,27 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// What to do. The command does not wait for the cluster to recover
-    action: Fault,
-    /// The node's id, such as s0a
-    node: String,
+    #[arg(value_parser = actions())]
+    action: String,
+    /// A node's id such as s0a, a site such as a, or a link such as a-c
+    #[arg(value_name = "NODE|SITE|LINK")]
+    name: Option<String>,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    Ok(open_local(&args.dir)?.fault(args.action, &args.node)?)
+fn actions() -> PossibleValuesParser {
+    let of_nodes = Fault::value_variants().iter().map(ValueEnum::to_possible_value);
+    let of_sites = SiteFault::value_variants().iter().map(ValueEnum::to_possible_value);
+    PossibleValuesParser::new(of_nodes.chain(of_sites).flatten())
+}
+
+pub fn run(Args { dir, action, name }: Args) -> anyhow::Result<()> {
+    let cluster = open_local(&dir)?;
+    match (Fault::from_str(&action, false), SiteFault::from_str(&action, false), name) {
+        (_, Ok(SiteFault::HealSites), Some(_)) => bail!("heal-sites ends all cuts of sites, so name none"),
+        (_, Ok(fault @ SiteFault::HealSites), None) => Ok(cluster.site_fault(fault, "")?),
+        (Ok(fault), _, Some(node)) => Ok(cluster.fault(fault, &node)?),
+        (_, Ok(fault), Some(site)) => Ok(cluster.site_fault(fault, &site)?),
+        (Ok(_), _, None) => bail!("{action} needs a node's id, such as s0a"),
+        _ => bail!("{action} needs a site's name, or two with a dash for a link"),
+    }
 }

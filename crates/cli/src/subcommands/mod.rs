@@ -67,7 +67,7 @@ pub enum Command {
     PruneBackup(backup::PruneArgs),
     /// Print every transaction that changes anything as a line of JSON, in a serial order, until stopped
     Feed(feed::Args),
-    /// Inject or remove a fault on one node of a cluster on this machine
+    /// Inject or remove a fault on a node or a site of a cluster on this machine
     Fault(fault::Args),
     /// Prepare a data folder for a new deployment, and print its id
     Format(format::Args),

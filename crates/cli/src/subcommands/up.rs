@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use bytesize::ByteSize;
 use humantime::parse_duration;
-use skein_cluster::{Error, LocalCluster, Order, Spec};
+use skein_cluster::{Error, LocalCluster, Order, Spec, Zone};
 use skein_data::Level;
 use skein_terminal::parsers::delivery_parser;
 
@@ -26,9 +26,12 @@ pub struct Args {
     /// The first node's client port. Each node takes four ports from there up [default: 6379]
     #[arg(long)]
     port: Option<u16>,
-    /// A delay to add one way on every link, such as 1ms
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
-    delay: Option<Duration>,
+    /// Spread each shard's replicas over these sites, such as a,b,c, to rehearse distance and the loss of one
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    sites: Vec<Zone>,
+    /// A delay to add one way on every link, such as 1ms, or between two sites, such as a-b=5ms. It may be repeated
+    #[arg(long, value_name = "[SITE-SITE=]TIME", value_parser = parse_delay)]
+    delay: Vec<(Option<String>, Duration)>,
     /// How long the results of ONCE tokens are kept [default: 1h]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     keep_tokens: Option<Duration>,
@@ -58,40 +61,38 @@ pub struct Args {
     detach: bool,
 }
 
+fn parse_delay(text: &str) -> Result<(Option<String>, Duration), humantime::DurationError> {
+    let (link, time) =
+        text.rsplit_once('=').map_or((None, text), |(link, time)| (Some(link.to_owned()), time));
+    Ok((link, parse_duration(time)?))
+}
+
+impl Args {
+    fn spec(self) -> Spec {
+        Spec {
+            awaits_restore: false,
+            shards: self.shards,
+            replicas: self.replicas,
+            port: self.port,
+            sites: self.sites,
+            delay: self.delay.iter().rfind(|(link, _)| link.is_none()).map(|&(_, time)| time),
+            site_delays: self.delay.into_iter().filter_map(|(link, time)| Some((link?, time))).collect(),
+            keep_tokens: self.keep_tokens,
+            rollback_tolerance: self.rollback_tolerance,
+            delivery: self.delivery,
+            memory: self.memory,
+            io_threads: self.io_threads,
+            level: self.level.map(Level),
+            locked: self.locked,
+            all_local_users: self.all_local_users,
+        }
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args {
-        dir,
-        shards,
-        replicas,
-        port,
-        delay,
-        keep_tokens,
-        rollback_tolerance,
-        delivery,
-        memory,
-        io_threads,
-        level,
-        locked,
-        all_local_users,
-        detach,
-    } = args;
+    let (dir, detach, spec) = (args.dir.clone(), args.detach, args.spec());
     let interrupt = Interrupt::catch()?;
     let started = Instant::now();
-    let spec = Spec {
-        awaits_restore: false,
-        shards,
-        replicas,
-        port,
-        delay,
-        keep_tokens,
-        rollback_tolerance,
-        delivery,
-        memory,
-        io_threads,
-        level: level.map(Level),
-        locked,
-        all_local_users,
-    };
     let cluster = LocalCluster::create(&dir, &spec)?;
     // If this command fails, it must not stop nodes that were already running.
     let mut guard = if cluster.is_running() { None } else { Some(cluster.guard()?) };

@@ -59,6 +59,7 @@ mod rust_client;
 mod scripts;
 #[cfg(target_os = "linux")]
 mod seals;
+mod sites;
 mod slot_map;
 #[cfg(target_os = "linux")]
 mod stalls;

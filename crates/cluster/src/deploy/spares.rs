@@ -31,7 +31,7 @@ impl Spare {
             let mut hosts = nodes.chain(spares.iter().map(|other| (&other.host.name, &other.host.zone)));
             let known = hosts
                 .find_map(|(other, zone)| zone.as_ref().filter(|_| skein_config::is_same_host(other, name)));
-            match (known.filter(|_| !config.one_machine), &zone) {
+            match (known.filter(|_| !config.is_local()), &zone) {
                 (Some(known), Some(given)) if known != given => {
                     return Err(
                         row.mistake(format!("the config or an earlier line has this host in zone {known}"))
@@ -44,7 +44,7 @@ impl Spare {
                 (None, Some(given)) => config.check_spelling(given).map_err(|why| row.mistake(why))?,
                 (None, None) => {}
             }
-            if config.one_machine && !spare.address().listen_on().ip().is_loopback() {
+            if config.is_local() && !spare.address().listen_on().ip().is_loopback() {
                 return Err(
                     row.mistake("this cluster runs on this machine alone, so write localhost or 127.0.0.1")
                 );
@@ -99,7 +99,7 @@ impl Spare {
     pub fn is_used_in(&self, config: &Config) -> bool {
         let Address { host, port } = self.address();
         let mut used = config.servers().flat_map(|(_, node)| node.addresses());
-        (self.port.is_some() || !config.one_machine)
+        (self.port.is_some() || !config.is_local())
             && used.any(|(_, used)| {
                 skein_config::is_same_host(&used.host, &host) && (port..=port + 3).contains(&used.port)
             })
@@ -121,7 +121,7 @@ impl Spare {
             let shares_host =
                 peers().any(|peer| skein_config::is_same_host(&peer.client.host, &spare.host.name));
             !spare.is_used_in(config)
-                && (config.one_machine || !shares_host)
+                && (config.is_local() || !shares_host)
                 && peers_in(&spare.host.zone) <= peers_in(old_zone)
         };
         spares

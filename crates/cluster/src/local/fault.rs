@@ -85,7 +85,8 @@ impl LocalCluster {
             }
             Fault::Resume => {
                 process.signal(Signal::CONT)?;
-                self.take_pause_note(id).map_or(Ok(()), |path| self.post(node, &path))
+                let paths = self.take_pause_note(id).unwrap_or_default();
+                paths.lines().try_for_each(|path| self.post(node, path))
             }
             Fault::Cut => self.post(node, "/fault/cut"),
             Fault::CutCrossShard => self.post(node, "/fault/cut-cross-shard"),
@@ -111,22 +112,27 @@ impl LocalCluster {
     }
 
     /// A file that exists while the node is paused. A paused node cannot answer a request to cut or heal,
-    /// so the last one is stored here and sent when it resumes.
+    /// so those are stored here and sent when it resumes.
     pub(super) fn pause_note(&self, id: &str) -> PathBuf {
         self.run_file(id, "paused")
     }
 
-    pub(super) fn take_pause_note(&self, id: &str) -> Option<String> {
-        let request = fs::read_to_string(self.pause_note(id)).ok()?;
-        fs::remove_file(self.pause_note(id)).ok()?;
-        Some(request).filter(|request| !request.is_empty())
+    /// A file that exists as well if the pause stands for a power cut.
+    pub(super) fn power_note(&self, id: &str) -> PathBuf {
+        self.run_file(id, "off")
     }
 
-    fn post(&self, node: &NodeConfig, path: &str) -> Result<(), Error> {
+    pub(super) fn take_pause_note(&self, id: &str) -> Option<String> {
+        fs::remove_file(self.power_note(id)).ok();
+        let requests = fs::read_to_string(self.pause_note(id)).ok()?;
+        fs::remove_file(self.pause_note(id)).ok().map(|()| requests)
+    }
+
+    pub(super) fn post(&self, node: &NodeConfig, path: &str) -> Result<(), Error> {
         let note = self.pause_note(&node.id);
-        match note.exists() {
-            true => fs::write(&note, path).while_trying_to("write", &note),
-            false => self.request(node, Method::POST, path, REQUEST_TIMEOUT),
+        match fs::read_to_string(&note) {
+            Ok(earlier) => fs::write(&note, format!("{earlier}{path}\n")).while_trying_to("write", &note),
+            Err(_) => self.request(node, Method::POST, path, REQUEST_TIMEOUT),
         }
     }
 

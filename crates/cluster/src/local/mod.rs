@@ -21,6 +21,7 @@ mod ports;
 mod process;
 mod resizing;
 mod seals;
+mod sites;
 mod spec;
 
 use std::fs;
@@ -38,6 +39,7 @@ pub use fault::Fault;
 pub use guard::{Guard, stop_when_orphaned};
 pub use ports::Ports;
 use process::{Lock, Process};
+pub use sites::SiteFault;
 pub use spec::Spec;
 
 const LOGS: &str = "logs";
@@ -71,7 +73,7 @@ impl LocalCluster {
             return Err(Error::NotEmpty(dir.to_owned()));
         }
         // Taking the lock makes `run/`, after which the folder would pass for a local cluster's.
-        if fresh.is_none() && !Self::is_in(dir) && !Config::load(&path)?.one_machine {
+        if fresh.is_none() && !Self::is_in(dir) && !Config::load(&path)?.is_local() {
             return Err(Error::NotLocal(dir.to_owned()));
         }
         let _lock = lock_config(dir)?;
@@ -228,6 +230,8 @@ impl LocalCluster {
             node.data = Some(self.data_dir(&node.id));
             if node.is_silent && node.pid.is_none() {
                 node.problem = Some("not running; `skein fault restart` starts it".to_owned());
+            } else if node.is_silent && self.power_note(&node.id).exists() {
+                node.problem = Some("its site has no power; `skein fault power-on` starts it".to_owned());
             } else if node.is_silent && self.pause_note(&node.id).exists() {
                 node.problem = Some("paused; `skein fault resume` wakes it".to_owned());
             }

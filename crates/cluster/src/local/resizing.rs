@@ -8,6 +8,7 @@ use std::path::PathBuf;
 
 use skein_config::{Config, NodeConfig, ShardConfig};
 use skein_data::ShardId;
+use skein_format::NodeId;
 
 use super::LocalCluster;
 use super::lifecycle::check_ports;
@@ -52,7 +53,8 @@ impl LocalCluster {
             config.add_shard(ShardConfig::new(Vec::new()));
             for replica in 0..config.replicas() {
                 let node = on_free_ports(config, &addresses::name(shard, replica))?;
-                config.shards[shard].nodes.push(node);
+                let zone = config.sites.of_place(NodeId { shard: shard as ShardId, replica: replica as u8 });
+                config.shards[shard].nodes.push(NodeConfig { zone, ..node });
             }
         }
         for shard in new {

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use skein_config::{ClusterId, Config, ConfigError, NodeConfig, ShardConfig};
+use skein_config::{ClusterId, Config, ConfigError, NodeConfig, ShardConfig, Zone};
 use skein_data::Level;
-use skein_format::Order;
+use skein_format::{NodeId, Order};
 
 use crate::{Error, addresses};
 
@@ -28,6 +28,10 @@ pub struct Spec {
     pub port: Option<u16>,
     /// See [`Config::delay`].
     pub delay: Option<Duration>,
+    /// See [`Config::sites`]. They cannot be changed later.
+    pub sites: Vec<Zone>,
+    /// The delays of links between those, such as `a-b`.
+    pub site_delays: Vec<(String, Duration)>,
     /// See [`Config::keep_tokens`].
     pub keep_tokens: Option<Duration>,
     /// See [`Config::rollback_tolerance()`].
@@ -53,7 +57,12 @@ impl Spec {
         let (shards, replicas) = (self.shards.unwrap_or(3), self.replicas.unwrap_or(3));
         let shards = lay_out(shards.into(), replicas.into(), self.port.unwrap_or(6379))?;
         let mut config = Config::new(ClusterId(fastrand::u64(..)), shards);
-        (config.fault_injection, config.one_machine, config.locked) = (true, true, self.locked);
+        (config.fault_injection, config.locked) = (true, self.locked);
+        (config.one_machine, config.sites.names) = (self.sites.is_empty(), self.sites.clone());
+        for place in Vec::from_iter(config.nodes().map(|(place, _)| place)) {
+            let NodeId { shard, replica } = place;
+            config.shards[usize::from(shard)].nodes[usize::from(replica)].zone = config.sites.of_place(place);
+        }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         if config.shards.len() > cores.max(FEW_SHARDS) {
             config.io_threads = 0;
@@ -76,6 +85,11 @@ impl Spec {
         if self.replicas.is_some_and(|wanted| usize::from(wanted) != replicas) {
             return fixed("--replicas", replicas.to_string());
         }
+        if !self.sites.is_empty() && self.sites != config.sites.names {
+            let names =
+                if config.sites.is_empty() { "off".to_owned() } else { Zone::list(&config.sites.names) };
+            return fixed("--sites", names);
+        }
         if self.keep_tokens.is_some_and(|wanted| wanted != config.keep_tokens) {
             return fixed("--keep-tokens", format!("{:?}", config.keep_tokens));
         }
@@ -97,6 +111,7 @@ impl Spec {
 
     fn with_settings(&self, mut config: Config) -> Result<Config, Error> {
         config.delay = self.delay.unwrap_or(config.delay);
+        self.site_delays.iter().try_for_each(|(link, delay)| config.sites.set_delay(link, *delay))?;
         config.rollback_tolerance = self.rollback_tolerance.or(config.rollback_tolerance);
         config.delivery = self.delivery.unwrap_or(config.delivery);
         config.all_local_users = self.all_local_users.unwrap_or(config.all_local_users);

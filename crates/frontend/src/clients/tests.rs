@@ -162,7 +162,7 @@ impl Host for Node {
 fn sharing(memory: &Arc<ClientMemory>) -> Clients<Node> {
     Clients::new(
         Node::default(),
-        Settings { delay: Duration::ZERO, max_unauthenticated: 0, memory: memory.clone() },
+        Settings { delays: vec![Duration::ZERO], max_unauthenticated: 0, memory: memory.clone() },
     )
 }
 

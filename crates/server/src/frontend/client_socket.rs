@@ -18,6 +18,10 @@ impl skein_frontend::Socket for Socket {
         Socket::addresses(self)
     }
 
+    fn site(&self) -> usize {
+        self.site
+    }
+
     fn has_hung_up(&self) -> bool {
         self.hung_up
     }

@@ -39,7 +39,7 @@ impl Node {
         let registry = poll.registry().try_clone().unwrap();
         let host = FrontendHost::new(0, self.host.clone(), self.frontends.clone(), registry);
         let memory = self.frontends.memory.clone();
-        Clients::new(host, Settings { delay: Duration::ZERO, max_unauthenticated: 0, memory })
+        Clients::new(host, Settings { delays: vec![Duration::ZERO], max_unauthenticated: 0, memory })
     }
 }
 

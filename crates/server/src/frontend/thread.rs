@@ -54,6 +54,10 @@ impl Host for FrontendHost {
         &*self.sessions
     }
 
+    fn cut_sites(&self) -> u32 {
+        self.sessions.membership.site_links.cuts()
+    }
+
     fn connections(&self) -> usize {
         self.frontends.connections()
     }
@@ -133,6 +137,10 @@ impl FrontendHost {
         let session = self.sessions.open_session(serial, stream.tcp.local_addr().ok());
         let is_behind_proxy = self.sessions.membership.config.behind_proxy;
         let mut socket = Socket::new(stream, &self.registry, Token::Client(key), serial)?;
+        let sites = &self.sessions.membership.config.sites;
+        if !sites.is_empty() {
+            socket.site = socket.addresses().map_or(0, |(client, _)| sites.number_of_client(client.ip()));
+        }
         socket.hung_up = tcp_state::is_closed(&socket);
         Ok(Accepted { socket, session, serial, opened_us, is_behind_proxy, permit, counted })
     }
@@ -158,7 +166,7 @@ impl Frontend {
     pub fn new(number: usize, handles: Handles, registry: mio::Registry, inbox: Inbox<FrontendMail>) -> Self {
         let Handles { host, frontends, .. } = handles.clone();
         let settings = Settings {
-            delay: host.membership.config.delay,
+            delays: host.membership.site_links.delays.clone(),
             max_unauthenticated: open_files::shares().unauthenticated.div_ceil(frontends.count()),
             memory: frontends.memory.clone(),
         };

@@ -105,12 +105,25 @@ async fn fault(State(node): State<Arc<Observer>>, Path(fault): Path<String>) -> 
     if !node.membership.config.fault_injection {
         return (StatusCode::FORBIDDEN, "fault injection is off in this cluster's config\n");
     }
-    node.connector.inject(match fault.as_str() {
-        "cut" => Partition::All,
-        "cut-cross-shard" => Partition::OtherShards,
-        "heal" => Partition::None,
-        _ => return (StatusCode::NOT_FOUND, "the faults are `cut`, `cut-cross-shard` and `heal`\n"),
-    });
+    let (sites, links) = (&node.membership.config.sites, &node.membership.site_links);
+    let numbers = |list: &str| {
+        Option::<Vec<_>>::from_iter(
+            list.split(',').map(|it| it.parse().ok().filter(|it| (1..=sites.names.len()).contains(it))),
+        )
+    };
+    match (fault.as_str(), fault.strip_prefix("cut-sites=").and_then(numbers)) {
+        ("cut", _) => node.connector.inject(Partition::All),
+        ("cut-cross-shard", _) => node.connector.inject(Partition::OtherShards),
+        ("heal", _) => node.connector.inject(Partition::None),
+        ("heal-sites", _) => links.heal(),
+        (_, Some(numbers)) => numbers.into_iter().for_each(|site| links.cut(site)),
+        _ => {
+            return (
+                StatusCode::NOT_FOUND,
+                "the faults are `cut`, `cut-cross-shard` and `heal`, `cut-sites=1,2` and `heal-sites`\n",
+            );
+        }
+    }
     (StatusCode::OK, "ok\n")
 }
 

@@ -163,7 +163,9 @@ impl Connector {
 
     pub fn is_cut_from(&self, peer: NodeId) -> bool {
         let is_foreign = peer.shard != self.membership.me.shard;
-        self.is_cut() || (is_foreign && self.partition.load(Relaxed) == Partition::OtherShards as u8)
+        self.is_cut()
+            || (is_foreign && self.partition.load(Relaxed) == Partition::OtherShards as u8)
+            || self.membership.is_site_cut(peer)
     }
 
     fn shape(&self) -> (usize, usize) {
@@ -262,6 +264,8 @@ impl Connector {
             levels: self.membership.levels.get(),
         };
         let hello = postcard::to_stdvec(&hello).expect("a hello can be encoded");
+        let round_trips = 2 + u32::from(self.keys.is_some());
+        self.membership.site_links.cross(self.membership.site_of(to), round_trips).await;
         let tcp = TcpStream::connect(&*self.names.resolve(&wanted.peer).await?).await?;
         let mut stream = match &self.keys {
             Some(keys) => keys.dial(identity(to, wanted.generation), tcp).await?,
@@ -444,6 +448,8 @@ impl Connector {
         successors: &[u8],
         mut stream: Stream,
     ) -> io::Result<(Hello, Stream)> {
+        // The dialler forgets a cut when it restarts.
+        self.membership.site_links.cross(self.membership.site_of(hello.from), 0).await;
         // A node that only shares its config file dials it too.
         if self.is_hidden() && !self.membership.is_among(successors) {
             return Err(ErrorKind::NotConnected.into());

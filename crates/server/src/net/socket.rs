@@ -29,6 +29,8 @@ pub(crate) struct Socket {
     pub sent_bytes: u64,
     /// Bytes for this socket that the injected delay still holds.
     pub delayed_bytes: usize,
+    /// The number of the site that the other side plays, or 0.
+    pub site: usize,
 }
 
 impl Socket {
@@ -58,6 +60,7 @@ impl Socket {
             received_bytes: 0,
             sent_bytes: 0,
             delayed_bytes: 0,
+            site: 0,
         })
     }
 

@@ -79,7 +79,7 @@ impl Frontend {
             wants_check: false,
         };
         let settings =
-            Settings { delay: Duration::ZERO, max_unauthenticated: 0, memory: ClientMemory::new(0) };
+            Settings { delays: vec![Duration::ZERO], max_unauthenticated: 0, memory: ClientMemory::new(0) };
         Some(Self {
             node,
             process_id: world.process_id(node),

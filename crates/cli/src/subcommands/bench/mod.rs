@@ -30,6 +30,9 @@ pub struct Args {
     /// Duration of the run [default: 60s; 10s with --event; with --workload until 5 s after the fault]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     duration: Option<Duration>,
+    /// Where the clients are, in a cluster of `skein up --sites` [default: each beside the node that it talks to]
+    #[arg(long, value_name = "SITE")]
+    site: Option<String>,
     /// The mix of requests
     #[arg(long, value_name = "KIND", value_enum, default_value_t)]
     traffic: Traffic,
@@ -99,6 +102,10 @@ fn fault_names() -> PossibleValuesParser {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(site) = &args.site {
+        let sites = args.target.find()?.remote().config.sites.clone();
+        skein_client::connect_from(sites.client_address(sites.find(site)?));
+    }
     if args.transfers.workload.is_some() {
         return transfers::run(&args);
     }

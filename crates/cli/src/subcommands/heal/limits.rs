@@ -34,7 +34,7 @@ impl Limits {
         open_claims: usize,
     ) -> anyhow::Result<()> {
         let nodes = status.nodes().map(|node| {
-            let machine = if planned.one_machine { &node.id } else { &node.client.host };
+            let machine = if planned.is_local() { &node.id } else { &node.client.host };
             (node.zone.as_ref(), &**machine, node.role.is_some())
         });
         match silent_zone(nodes) {
