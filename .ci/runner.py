@@ -19,6 +19,8 @@ class Lane:
     is_idle: bool = False
     # Its steps wait until the other lanes have finished.
     is_last: bool = False
+    # Its steps wait until the step of this name has ended, if that is to run.
+    after: str = ""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -84,9 +86,16 @@ class Runner:
     def has_needs(self, step: Step) -> bool:
         return all(need in self.results and self.results[need].passed for need in step.needs)
 
+    def may_run(self, step: Step) -> bool:
+        """Whether nothing that it needs has failed, or cannot run itself."""
+        failed = any(need in self.results and not self.results[need].passed for need in step.needs)
+        return not failed and all(self.may_run(other) for other in self.waiting if other.name in step.needs)
+
     def can_start(self, step: Step) -> bool:
         others = [*self.running, *filter(self.has_needs, self.waiting)]
         if step.lane.is_last and any(other.lane != step.lane for other in others):
+            return False
+        if any(other.name == step.lane.after for other in [*self.running, *filter(self.may_run, self.waiting)]):
             return False
         taken = sum(other.weight for other in self.running if other.lane == step.lane)
         has_room = taken == 0 or taken + step.weight <= step.lane.width

@@ -1,6 +1,7 @@
 """Runs all that must pass before a change lands, or the named steps. Each step's output is also kept in target/ci.
 
-It builds first. Then real processes run, while simulations take the cores that they leave. The tests that need a quiet machine come last.
+It builds, and runs the tests. Then real processes run, while simulations take the cores that they leave.
+The tests that need a quiet machine come last.
 """
 
 import argparse
@@ -18,9 +19,10 @@ CACHE = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "skein"
 BUILD = Lane("build", width=8)
 # More nodes at once stall the disk that they share.
 REAL = Lane("real", width=CORES // 8)
-SIMULATED = Lane("simulated", width=3, is_idle=True)
+# A virtual machine that uses all its cores loses time to its host, whatever the priorities. So these spare the tests.
+SIMULATED = Lane("simulated", width=3, is_idle=True, after="tests")
 # A search keeps gigabytes until its process ends.
-SEARCH = Lane("search", width=3, is_idle=True)
+SEARCH = Lane("search", width=3, is_idle=True, after="tests")
 QUIET = Lane("quiet", width=1, is_last=True)
 
 TEST = "cargo test --workspace --locked"

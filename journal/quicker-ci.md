@@ -30,7 +30,7 @@ A step has a lane and the steps that it needs, and a runner of 130 lines starts 
 
 - **Builds run together.** Clippy and the mutants have target folders of their own, because Cargo locks a folder while it builds.
 - **Real processes share four places on 32 cores,** and `cargo test` takes three of them. More nodes at once [stall the disk](stricter-checks.md#a-stall-of-the-machines-disk). Their data stays on that disk, since in memory they would meet no real syncs.
-- **Simulations run at idle priority,** so they fill the gaps, and yield at once to a node that wakes.
+- **Simulations run at idle priority,** once `cargo test` has ended. They fill the gaps, and yield at once to a node that wakes.
 - **Tests that need a quiet machine come last.** Four tests that excuse refusals on a busy machine run there a second time, or the other steps might always excuse them.
 - **Below eight cores, one step runs at a time,** as before. That was not run on such a machine.
 
@@ -63,6 +63,25 @@ An anchor is now looked for in every crate, and its file only chooses among seve
 That has one trap. If a rule is rewritten and its old text also occurs in exactly one other file, the anchor moves there silently. It happened once. The mutant then survives, so the hunt shows it, but `--check` does not.
 
 Nine more mutants survived the first full hunt. Four were new, and had never been run because the machine was short of cores. The others' tests had stopped meeting their bugs. So checking that a mutant applies says little: hunt it before it lands.
+
+## A convoy in the tests' allocator
+
+A run of CI that took 37 minutes, on a host that was withholding much of the machine, failed three of the benchmark's tests. Their generators were 6 to 13 s late, though each had used under half a second of CPU.
+I had put such failures down to starved cores, and planned to move the tests to simulated time. That guess was wrong: the whole program uses only 30 s of CPU.
+
+Sampling its threads showed 50 to 100 of them asleep in `mprotect`, `mmap` and `munmap`. About a hundred runs share that process, and glibc grows each thread's heap by a page at a time, under the lock on the process's memory.
+Each holder of that lock must first get a core, so on a busy machine the queue hardly moves. The runs also held 15,400 of 20,000 open files.
+
+| The benchmark's 65 tests at a load of 60 to 110 | Runs that failed | Threads in that queue, 2 s in |
+| --- | --- | --- |
+| As they were | 4 of 5 | 100 to 120 |
+| With mimalloc, and 16 runs at once | 0 of 2 | 0 or 1 |
+| With glibc's heaps grown at once (`MALLOC_TOP_PAD_`) | 0 of 2 | 40 to 55, which soon drained |
+| That, and 16 runs at once (built) | 0 of 1 | 0 |
+
+The setting is in `.cargo/config.toml`, since it covers every program of tests, and the benchmark's tests also keep to 16 runs at once. No test's limit, timing, workload or seed changed.
+
+The simulations now also wait until `cargo test` has ended. Idle priority orders only the guest's threads, and a host takes time from a machine that uses all its cores, whoever uses them.
 
 ## Still to do
 

@@ -9,10 +9,19 @@ use skein_client::fake_cluster::{FakeCluster, REPLICAS, Response, Store};
 use skein_cluster::{Address, Config, NodeConfig, RemoteCluster, Target};
 use skein_config::{ClusterId, ShardConfig};
 use skein_data::{Answer, Condition, Key, Op, Rejection, Step, Transaction};
+use tokio::sync::Semaphore;
 
+use crate::threads::block_on;
 use crate::*;
 
 mod history;
+
+/// Lets only a few runs go on at once. All of them together would need 15,000 open files, and would starve each other.
+pub(crate) fn in_turn<T>(run: impl FnOnce() -> T) -> T {
+    static PLACES: Semaphore = Semaphore::const_new(16);
+    let _place = block_on(async { Ok(PLACES.acquire().await) }).unwrap();
+    run()
+}
 
 pub(crate) fn plan() -> Plan {
     Plan::new(1_000, Duration::from_millis(1_500))
@@ -44,7 +53,7 @@ fn run(
     mut hook: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static,
 ) -> Report {
     let cluster = FakeCluster::start(shards, move |_, store, transaction| hook(store, transaction)).unwrap();
-    bench(&target(&cluster, shards), &plan, &Default::default(), &|_| ()).unwrap().unwrap()
+    in_turn(|| bench(&target(&cluster, shards), &plan, &Default::default(), &|_| ())).unwrap().unwrap()
 }
 
 pub(crate) fn correct(store: &mut Store, transaction: Transaction) -> Response {

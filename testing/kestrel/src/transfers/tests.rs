@@ -7,7 +7,7 @@ use skein_data::{Answer, Op, Rejection, Step, TokenUse, Transaction};
 
 use super::*;
 use crate::Violation;
-use crate::tests::{correct, declined, each, first_time_only, target, without};
+use crate::tests::{correct, declined, each, first_time_only, in_turn, target, without};
 
 const SHARDS: usize = 2;
 
@@ -24,7 +24,7 @@ fn run_with(
     mut hook: impl FnMut(&mut Store, Transaction) -> Response + Send + 'static,
 ) -> Report {
     let cluster = FakeCluster::start(SHARDS, move |_, store, transaction| hook(store, transaction)).unwrap();
-    run(&target(&cluster, SHARDS), plan, &|_| ()).unwrap()
+    in_turn(|| run(&target(&cluster, SHARDS), plan, &|_| ())).unwrap()
 }
 
 /// The loading has a token too, but only sets keys.
