@@ -262,6 +262,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [The seeds that still failed, and other known stalls](known-stalls.md)
 - [Taking the planted bugs out of the rules](mutants.md)
 - [CI in under twenty minutes, and quicker builds](quicker-ci.md)
+- [What earlier releases added and fixed](earlier-releases.md)
 - [Overload in the simulator](simulated-load.md)
 - [Frontends in the simulator](simulated-sessions.md)
 - [Testing scripts](testing-scripts.md)
