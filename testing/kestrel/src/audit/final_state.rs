@@ -94,29 +94,27 @@ impl<'a, S: Source> FinalState<'a, S> {
         Self { railway, source, keys_read, findings: RefCell::default() }
     }
 
-    pub fn into_findings(self) -> Findings {
-        self.findings.into_inner()
-    }
-
     /// Reads back every seat that was asked for, every booking's record, and every departure's count.
-    pub async fn check_trains(&self, shard: ShardId, by_seat: &[Vec<&Attempt>]) -> Result<(), Error> {
-        let trains = || self.railway.trains_of(shard).zip(by_seat);
+    pub async fn check_trains(self, by_seat: &[(usize, Vec<&Attempt>)]) -> Result<Findings, Error> {
+        let trains = || by_seat.iter().map(|(train, attempts)| (*train, attempts));
         let seats = trains().flat_map(|(train, attempts)| seats(attempts).map(move |rivals| (train, rivals)));
         in_batches(seats, async |seats| self.check_seats(&seats).await).await?;
         let departure = |attempt: &Attempt| attempt.booking.seat / SEATS_PER_DEPARTURE;
         let counts = trains().flat_map(|(train, attempts)| {
+            let railway = self.railway;
             attempts.chunk_by(move |a, b| departure(a) == departure(b)).map(move |attempts| {
-                let key = self.railway.keys.sold(self.railway.trains[train].tag, departure(attempts[0]));
+                let key = railway.keys.sold(railway.trains[train].tag, departure(attempts[0]));
                 Counter::rising(
                     key,
                     attempts.iter().filter(|attempt| attempt.end == End::Booked).count() as i64,
                 )
             })
         });
-        self.check_counters(counts).await
+        self.check_counters(counts).await?;
+        Ok(self.findings.into_inner())
     }
 
-    pub async fn check_accounts(&self, shard: ShardId, accounts: &Accounts) -> Result<(), Error> {
+    pub async fn check_accounts(self, shard: ShardId, accounts: &Accounts) -> Result<Findings, Error> {
         let (railway, keys) = (self.railway, &self.railway.keys);
         let riders = |named: fn(&Account) -> bool| {
             let all = railway.riders[usize::from(shard)].iter().map(|&r| (r, accounts.riders[r as usize]));
@@ -140,7 +138,8 @@ impl<'a, S: Source> FinalState<'a, S> {
             ]
         });
         let hot = hot.filter(|counter| railway.shard_of(counter.key.as_ref()) == shard);
-        self.check_counters(wallets.chain(points).chain(hot)).await
+        self.check_counters(wallets.chain(points).chain(hot)).await?;
+        Ok(self.findings.into_inner())
     }
 
     async fn check_seats(&self, seats: &[(usize, &[&Attempt])]) -> Result<(), Error> {

@@ -8,36 +8,33 @@
 use std::borrow::Cow;
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
-use skein_data::ShardId;
 
 use super::Source;
 use crate::Error;
-use crate::record::{Attempt, End, Findings, NEVER, Record, TrainRecord, Violation};
+use crate::record::{Attempt, End, Findings, NEVER, Place, Sale, TrainRecord, Violation};
 use crate::workload::Railway;
 
 /// For each shard. Few, as a cluster that left bookings unanswered is likely to be overloaded still.
 const IN_FLIGHT: usize = 32;
-
-/// A train, and a place among its attempts.
-pub(super) type Place = (usize, usize);
-
-/// An unanswered booking that committed, and its fare.
-pub(super) type Sale = (Place, u8);
 
 fn unanswered(train: &TrainRecord) -> impl Iterator<Item = (Place, &Attempt)> {
     let all = train.attempts.iter().enumerate().map(|(at, attempt)| ((train.train, at), attempt));
     all.filter(|(_, attempt)| attempt.end == End::Unknown)
 }
 
-/// Those of a shard's unanswered bookings that committed. The others now never will.
+/// Reports every unanswered booking of these trains, and gives those that committed. The others now never will.
 pub(super) async fn committed(
     railway: &Railway,
-    record: &Record,
+    trains: &[TrainRecord],
     source: &impl Source,
-    shard: ShardId,
+    findings: &mut Findings,
 ) -> Result<Vec<Sale>, Error> {
-    let unanswered = record.trains[railway.trains_of(shard)].iter().flat_map(unanswered);
-    let sent = unanswered.filter(|(_, attempt)| attempt.read_us != NEVER);
+    let unanswered = Vec::from_iter(trains.iter().flat_map(unanswered));
+    for &((train, _), attempt) in &unanswered {
+        let key = railway.keys.booking(railway.trains[train].tag, attempt.booking.id);
+        findings.add(Violation::UnknownOutcome, || format!("{key} was never answered: {attempt:?}"));
+    }
+    let sent = unanswered.into_iter().filter(|(_, attempt)| attempt.read_us != NEVER);
     let settle = async |(place, attempt): (Place, &Attempt)| {
         let (keys, tag, id) = (&railway.keys, railway.trains[place.0].tag, attempt.booking.id);
         let committed = source.committed(keys.token(tag, id, attempt.round)).await?;
@@ -51,22 +48,15 @@ pub(super) async fn committed(
     stream::iter(sent).map(settle).buffer_unordered(IN_FLIGHT).try_filter_map(future::ok).try_collect().await
 }
 
-/// Reports every unanswered booking, and gives the trains' records with the true end of each. The time of that
-/// end stays [`NEVER`], as no rider heard of it.
-pub(super) fn settled<'a>(
-    railway: &Railway,
-    record: &'a Record,
-    committed: Vec<Sale>,
-    findings: &mut Findings,
-) -> Vec<Cow<'a, TrainRecord>> {
-    let mut trains: Vec<_> = record.trains.iter().map(Cow::Borrowed).collect();
-    for ((train, at), attempt) in record.trains.iter().flat_map(unanswered) {
-        let key = railway.keys.booking(railway.trains[train].tag, attempt.booking.id);
-        findings.add(Violation::UnknownOutcome, || format!("{key} was never answered: {attempt:?}"));
-        trains[train].to_mut().attempts[at].end = End::Refused;
+/// The records of these neighbouring trains, with the true end of each booking. The time of that end stays [`NEVER`], as no rider
+/// heard of it.
+pub(super) fn settled<'a>(records: &'a [TrainRecord], committed: &[Sale]) -> Vec<Cow<'a, TrainRecord>> {
+    let mut trains: Vec<_> = records.iter().map(Cow::Borrowed).collect();
+    for ((train, at), _) in records.iter().flat_map(unanswered) {
+        trains[train - records[0].train].to_mut().attempts[at].end = End::Refused;
     }
-    for ((train, at), fare) in committed {
-        let attempt = &mut trains[train].to_mut().attempts[at];
+    for &((train, at), fare) in committed {
+        let attempt = &mut trains[train - records[0].train].to_mut().attempts[at];
         (attempt.end, attempt.fare) = (End::Booked, fare);
     }
     trains

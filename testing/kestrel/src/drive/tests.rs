@@ -10,7 +10,7 @@ use skein_data::{Answer, Output};
 
 use super::*;
 use crate::Plan;
-use crate::audit::audit;
+use crate::audit::{audit_accounts, audit_trains};
 use crate::record::Findings;
 use crate::run::load::load;
 use crate::tests::{correct, each, on, plan, scripts, target};
@@ -66,7 +66,7 @@ fn run_in_turn(cluster: &FakeCluster, plan: Plan) -> Findings {
     let map = block_on(async { Ok(ClusterMap::fetch_as(seeds, None).await?) }).unwrap();
     let railway = Arc::new(Railway::new(plan, SHARDS, 0).unwrap());
     load(&railway, &map, &Vec::from_iter(0..SHARDS), &|_| ()).unwrap();
-    let record = LocalSet::new().block_on(&runtime().build().unwrap(), async {
+    let mut record = LocalSet::new().block_on(&runtime().build().unwrap(), async {
         let (client, clock) = (Client::new(map.clone()), Clock::starting_in(Duration::ZERO));
         let driver =
             Rc::new(Driver::new(railway.clone(), client, clock, Arc::default(), 0..railway.trains.len()));
@@ -75,7 +75,8 @@ fn run_in_turn(cluster: &FakeCluster, plan: Plan) -> Findings {
         driver.read_counters().await;
         driver.record.take()
     });
-    audit(&railway, &map, &record, &|_| ()).unwrap()
+    audit_trains(&railway, &map, &mut record, &|_| ()).unwrap();
+    audit_accounts(&railway, &map, &record, &|_| ()).unwrap()
 }
 
 #[test]

@@ -81,6 +81,12 @@ pub(crate) struct TrainRecord {
     pub fares: Vec<FareChange>,
 }
 
+/// A train, and a place among its attempts.
+pub(crate) type Place = (usize, usize);
+
+/// An unanswered booking that committed, and its fare.
+pub(crate) type Sale = (Place, u8);
+
 /// The record of one driver, or of many merged.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -89,8 +95,10 @@ pub(crate) struct Record {
     pub lateness_us: Vec<Micros>,
     pub counter_waits_us: Vec<Micros>,
     pub archive_waits_us: Vec<Micros>,
-    /// Reads beside the bookings are too many to keep, so they are checked as they are answered.
+    /// Reads beside the bookings are too many to keep, so they are checked as they are answered. The audit of the trains adds to this.
     pub findings: Findings,
+    /// That audit has found these.
+    pub unanswered_sales: Vec<Sale>,
     /// What the drivers themselves used.
     pub cpu_us: u64,
     pub drivers: usize,
@@ -104,12 +112,17 @@ impl Record {
             whole.lateness_us.extend(part.lateness_us);
             whole.counter_waits_us.extend(part.counter_waits_us);
             whole.archive_waits_us.extend(part.archive_waits_us);
-            whole.findings.absorb(part.findings);
+            whole.add_audited(part.unanswered_sales, part.findings);
             whole.cpu_us += part.cpu_us;
             whole.drivers += part.drivers;
         }
         whole.trains.sort_by_key(|record| record.train);
         whole
+    }
+
+    pub fn add_audited(&mut self, unanswered_sales: Vec<Sale>, findings: Findings) {
+        self.unanswered_sales.extend(unanswered_sales);
+        self.findings.absorb(findings);
     }
 
     /// Every booking's last attempt, with its train.

@@ -62,7 +62,12 @@ impl Report {
             waits.into_iter().filter(|(_, waits)| waits.count > 0).map(|(label, w)| (label, spread(w))),
         );
         if self.minutes.len() > 1 {
-            rows.push(("p99 by minute", Vec::from_iter(self.minutes.iter().map(p99)).join(", ")));
+            let each = |minutes: &[Waits]| Vec::from_iter(minutes.iter().map(p99)).join(", ");
+            rows.push(("p99 by minute", each(&self.minutes)));
+            rows.extend(
+                (self.cross_shard_waits.count > 0)
+                    .then(|| ("  cross-shard", each(&self.cross_shard_minutes))),
+            );
         }
         let busiest = self.stores.iter().filter(|store| store.shard == self.busiest_shard);
         rows.extend(busiest.map(|store| ("busiest store", store.summary())));

@@ -84,6 +84,8 @@ pub struct Report {
     pub cross_shard_waits: Waits,
     /// The waits of those that were due in each minute.
     pub minutes: Vec<Waits>,
+    /// The same for those with keys on several shards.
+    pub cross_shard_minutes: Vec<Waits>,
     /// How late the generator started bookings. This is part of their waits.
     pub lateness: Waits,
     /// The waits of reads of the hot counters.
@@ -219,7 +221,8 @@ impl Report {
             restarts: attempts as u64 - waits.count,
             waits,
             cross_shard_waits,
-            minutes: series::minutes(bookings),
+            minutes: series::minutes(bookings, |_| true),
+            cross_shard_minutes: series::minutes(bookings, |row| row.crosses_shards()),
             lateness: Waits::of(record.lateness_us.iter().copied()),
             counter_read_waits: Waits::of(record.counter_waits_us.iter().copied()),
             archive_read_waits: Waits::of(record.archive_waits_us.iter().copied()),

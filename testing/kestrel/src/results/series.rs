@@ -3,7 +3,7 @@
 use serde::Serialize;
 use skein_data::ShardId;
 
-use super::{Bookings, Waits};
+use super::{Bookings, Row, Waits};
 use crate::clock::{Micros, SECOND};
 use crate::record::NEVER;
 
@@ -31,10 +31,10 @@ pub struct Bucket {
     pub affected_p99_ms: Option<f64>,
 }
 
-/// The waits of the bookings that were due in each minute.
-pub(super) fn minutes(bookings: Bookings) -> Vec<Waits> {
+/// The waits of the `wanted` bookings that were due in each minute.
+pub(super) fn minutes(bookings: Bookings, wanted: impl Fn(&Row) -> bool) -> Vec<Waits> {
     let mut waits_us = vec![Vec::new(); bookings.railway.plan.duration_us().div_ceil(MINUTE) as usize];
-    for row in bookings.rows() {
+    for row in bookings.rows().filter(wanted) {
         waits_us[(row.last.booking.due_us / MINUTE) as usize].push(row.last.wait_us());
     }
     waits_us.into_iter().map(Waits::of).collect()

@@ -28,7 +28,7 @@ pub(super) fn load_history(
     let intakes = workers.agree(|| history::begin_run(map))?;
     load_riders(railway, map, &intakes, shards, tell)?;
     // They are marked now, or a run after an interruption would write them again, on top of the past.
-    workers.finish_loading()?;
+    workers.arrive()?;
     workers.agree(|| history::mark_riders(map, &intakes, railway.rider_count()))?;
     load_past(railway, map, shards, tell)?;
     Ok(Keys::in_history(intakes[0].0))

@@ -27,7 +27,7 @@ use self::load_tokens::load_tokens;
 pub use self::peer::bench_peer;
 pub use self::workers::Team;
 use self::workers::Workers;
-use crate::audit::{audit, audit_past};
+use crate::audit::{audit_accounts, audit_past, audit_trains};
 use crate::clock::Clock;
 use crate::drive::drive;
 use crate::format::count;
@@ -96,7 +96,7 @@ fn run(target: &Target, plan: &Plan, conduct: &Conduct, tell: ProgressSink) -> R
         load_tokens(&railway, &map, &shards, cluster.config.keep_tokens, tell)?;
     }
     load(&railway, &map, &shards, tell)?;
-    workers.finish_loading()?;
+    workers.arrive()?;
     let archive_bytes = if leads { mark_archive(&railway, &map)? } else { 0 };
     let (riders, took_s) = (count(railway.rider_count().into()), began.elapsed().as_secs_f64());
     let history = if plan.history.is_some() { " and the history" } else { "" };
@@ -113,7 +113,12 @@ fn run(target: &Target, plan: &Plan, conduct: &Conduct, tell: ProgressSink) -> R
         let events = injector.map(|injector| scope.spawn(|| injector.inject_planned(&railway, clock, tell)));
         (drive(&railway, &map, worker, clock, tell), observed.map(join), events.map(join))
     });
-    let record = record?;
+    let mut record = record?;
+    // No worker's audit may hold up another's last bookings.
+    workers.arrive()?;
+    workers.start_together()?;
+    let began = Instant::now();
+    audit_trains(&railway, &map, &mut record, tell)?;
     table.into_iter().try_for_each(|file| record.write_table(&railway, clock, file)).map_err(Error::Table)?;
     let (Some(record), Some(mut observed)) = (workers.pool(record)?, observed.transpose()?) else {
         return Ok(None);
@@ -124,8 +129,7 @@ fn run(target: &Target, plan: &Plan, conduct: &Conduct, tell: ProgressSink) -> R
     observed.setup.cache_bytes = conduct.cache_bytes;
     observed.setup.tokens_s = plan.tokens.as_secs_f64();
 
-    let began = Instant::now();
-    let mut findings = audit(&railway, &map, &record, tell)?;
+    let mut findings = audit_accounts(&railway, &map, &record, tell)?;
     if plan.history.is_some() {
         observed.setup.history_bytes = Some(audit_past(&railway, &map, &mut findings)?);
     }

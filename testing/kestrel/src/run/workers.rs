@@ -4,11 +4,11 @@
 //! connection to it, over which four pieces of data pass:
 //!
 //! ```text
-//! worker i   its number and plan ─▶            loaded ─▶              its record ─▶
-//! worker 0                 ◀─ the run's name and layout  ◀─ all loaded              audits and reports
+//! worker i   its number and plan ─▶            loaded ─▶            its audited record ─▶
+//! worker 0                 ◀─ the run's name and layout  ◀─ all loaded            audits the accounts, and reports
 //! ```
 //!
-//! A history adds two rounds to the loading. The run starts a fixed time after "all loaded", so the machines' clocks need not agree.
+//! A history adds two rounds to the loading, and the audit waits for all drivers. The run starts a fixed time after "all loaded", so the machines' clocks need not agree.
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -19,6 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::record::Record;
+use crate::threads::on_threads;
 use crate::workload::Layout;
 use crate::{Error, Plan, Worker};
 
@@ -102,8 +103,8 @@ impl Workers {
         Ok(decision)
     }
 
-    /// The first half of the barrier before the run: returns, at worker 0, once all have loaded.
-    pub fn finish_loading(&self) -> Result<(), Error> {
+    /// The first half of a barrier: returns, at worker 0, once all have come this far.
+    pub fn arrive(&self) -> Result<(), Error> {
         self.pass_signal(!self.leads())
     }
 
@@ -122,8 +123,7 @@ impl Workers {
         if !self.leads() {
             return send(&self.streams[0], &mine).map(|()| None).map_err(Error::Workers);
         }
-        let theirs =
-            self.streams.iter().map(receive).collect::<io::Result<Vec<_>>>().map_err(Error::Workers)?;
+        let theirs = on_threads(self.streams.len(), |at| receive(&self.streams[at]).map_err(Error::Workers))?;
         Ok(Some(Record::merge(theirs.into_iter().chain([mine]))))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::TcpListener;
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -179,7 +180,7 @@ fn refused_bookings_count_against_the_bound() {
 }
 
 #[test]
-fn workers_share_the_traffic_of_one_run_and_one_audits_it_all() {
+fn workers_share_the_traffic_of_one_run_and_one_reports_it_all() {
     let cluster = FakeCluster::start(4, |_, store, transaction| correct(store, transaction)).unwrap();
     let target = target(&cluster, 4);
     let alone = bench(&target, &plan(), &Default::default(), &|_| ()).unwrap().unwrap();
@@ -191,6 +192,31 @@ fn workers_share_the_traffic_of_one_run_and_one_audits_it_all() {
                 .unwrap();
         let expected = (index == 0).then(|| ("clean".to_owned(), alone.offered));
         assert_eq!(report.map(|report| (report.audit, report.offered)), expected);
+    });
+}
+
+#[test]
+fn what_each_worker_finds_of_its_own_trains_reaches_the_report() {
+    let withheld = Arc::new(Mutex::new(BTreeSet::new()));
+    let tokens = withheld.clone();
+    // Each train's first booking commits unanswered. Worker 0 must learn that, or it would find the accounts wrong.
+    let cluster = FakeCluster::start(4, move |_, store, transaction| {
+        let Some(token) = token_of_booking(&transaction).filter(|token| token.name.ends_with(b"}:0")) else {
+            return correct(store, transaction);
+        };
+        tokens.lock().unwrap().insert(token);
+        (store.run(&transaction), Response::Withhold).1
+    })
+    .unwrap();
+    let gather = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    each(0..3, |index| {
+        let team = Some(Team { worker: Worker { index, count: 3 }, gather: gather.clone() });
+        let conduct = Conduct { team, ..Default::default() };
+        if let Some(report) = bench(&target(&cluster, 4), &plan(), &conduct, &|_| ()).unwrap() {
+            let violations = &report.findings.violations;
+            assert!(violations.keys().eq([&Violation::UnknownOutcome]), "{report}");
+            assert!(violations[&Violation::UnknownOutcome].count >= withheld.lock().unwrap().len() as u64);
+        }
     });
 }
 
