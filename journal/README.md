@@ -169,6 +169,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Hops, batches and leaders on 180 servers](hops-on-180-servers.md)
 - [The target's size: 180 servers, and 2 TB](full-scale.md)
 - [Where does a booking's time go on 180 servers?](where-the-time-goes.md)
+- [The main job on 2 TB of real rows](two-terabytes.md)
 - [More data than memory](more-data-than-memory.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [Two hours with restarts](soak.md)
@@ -258,6 +259,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Pinning a disk format with real folders](upgrade-fixtures.md)
 - [The benchmark's exact definitions](benchmark-definitions.md)
 - [Letting the benchmark see a full store](a-full-store.md)
+- [Writing a history straight into the tables](growing-a-store.md)
 - [The real log and store inside the simulator](joint-simulation.md)
 - [The seeds that still failed, and other known stalls](known-stalls.md)
 - [Taking the planted bugs out of the rules](mutants.md)

@@ -35,7 +35,7 @@ use crate::folder::OwnFolder;
 use crate::identity::{self, IDENTITY, Identity, START_AFRESH, refused};
 use crate::label::{Label, Owner};
 use crate::quarantine::{LOG, STORE};
-use crate::{Log, Quarantine, Reader, Writer, files, reserve, store, strays};
+use crate::{Growth, Log, Quarantine, Reader, Upbringing, Writer, files, reserve, store, strays};
 
 /// The name of the note that has the origin under which the node last took part. It is kept apart from the log, which may be
 /// what is damaged.
@@ -154,6 +154,12 @@ impl DataDir {
         }
         *self.open_parts.lock() = [log.folder(), writer.folder()].map(Arc::downgrade);
         Ok(Loaded { log, stored, reader, writer, checkpoint })
+    }
+
+    /// Fills the empty store of a node that has run and is stopped, for a benchmark. It passes by the log, so it must be done to every replica.
+    pub fn grow(&self, memory_bytes: u64, growth: impl Growth, upbringing: Upbringing) -> Result<(), Error> {
+        let (log, stored) = Log::open(&self.path.join(LOG), &self.owner)?;
+        store::grow(&self.path.join(STORE), (log.label(), &stored), memory_bytes, growth, upbringing)
     }
 
     /// Has the next [`load`](Self::load) quarantine the log and the store, and start with empty ones. May be called

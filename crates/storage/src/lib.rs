@@ -49,6 +49,6 @@ pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};
 pub use reserve::Reserve;
 pub use store::{
-    Census, Direction, KeySnapshot, LocalTables, MAX_PATCH_BYTES, Pinned, Reader, Repairs, Skipped,
-    StagedSnapshot, Writer, last_filter_word, parity_counterpart,
+    Census, Direction, FlushSize, Growth, KeySnapshot, LocalTables, MAX_PATCH_BYTES, Pinned, Reader, Repairs,
+    Skipped, StagedSnapshot, Upbringing, Writer, last_filter_word, parity_counterpart,
 };

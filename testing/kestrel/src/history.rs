@@ -13,9 +13,9 @@ use crate::threads::block_on;
 use crate::workload::{Keys, Name, Past, Railway, parse};
 
 /// Holds the name of the last run.
-const LAST_RUN: &str = "history:run";
+pub(crate) const LAST_RUN: &str = "history:run";
 /// A run loads the accounts of this many later ones.
-const RUNS_AHEAD: u32 = 4;
+pub(crate) const RUNS_AHEAD: u32 = 4;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// A run, and how many of its riders have their accounts. Those have the lowest numbers.
@@ -25,7 +25,7 @@ fn client(map: &ClusterMap) -> Client {
     Client::new(map.clone()).with_retry_timeout(PATIENCE)
 }
 
-fn riders_mark(run: u32) -> String {
+pub(crate) fn riders_mark(run: u32) -> String {
     format!("history:{{riders}}:{run:08x}")
 }
 

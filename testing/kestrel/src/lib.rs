@@ -19,6 +19,7 @@ mod drive;
 pub mod event;
 mod format;
 mod history;
+mod history_rows;
 mod peer;
 mod progress;
 mod record;
@@ -33,6 +34,7 @@ mod worker;
 mod workload;
 
 pub use format::count;
+pub use history_rows::{HistoryRow, HistoryRows};
 pub use peer::{Buyer, Key, Order, Peer, PeerError, Table, Verdict};
 pub use progress::{Progress, ProgressSink};
 pub use record::{Cases, Findings, Violation};

@@ -22,6 +22,7 @@ mod filter;
 mod flush;
 mod gaps;
 mod garbage;
+mod growth;
 mod index;
 mod manifest;
 mod memtable;
@@ -58,6 +59,8 @@ use skein_env::time::Instant;
 use skein_format::{Checkpoint, Stored};
 
 pub use self::census::Census;
+pub(crate) use self::growth::grow;
+pub use self::growth::{FlushSize, Growth, Upbringing};
 use self::manifest::Manifest;
 pub(crate) use self::manifest::{check_owner, label_in, position_in, unlisted_in};
 use self::memtable::Memtable;

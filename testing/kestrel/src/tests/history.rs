@@ -1,8 +1,11 @@
 //! Runs beside a history.
 
-use std::sync::{Arc, Mutex};
+use skein_client::Command;
+use skein_data::SLOTS;
 
 use super::*;
+use crate::HistoryRows;
+use crate::threads::{block_on, on_shards};
 
 const SHARDS: usize = 2;
 
@@ -71,6 +74,28 @@ fn later_runs_load_only_what_is_missing_and_never_their_own_riders() {
         let (own, ahead) = (runs_of("fare:", &later), runs_of("wallet:", &later));
         assert!(own.len() == 1 && ahead.len() == 1 && own != ahead);
     }
+}
+
+#[test]
+fn the_rows_for_a_grown_store_leave_nothing_to_load() {
+    let (cluster, plan) = (recording(None), with_history(1_000_000, HistoryShards::All));
+    let map = block_on(async { Ok(target(&cluster.0, SHARDS).remote().fetch_map().await?) }).unwrap();
+    let shards = Vec::from_iter(0..SHARDS as u16);
+    let fill = on_shards(&map, &shards, async |client, shard| {
+        let history = HistoryRows::new((shard, SHARDS as u16), 1_000_000, None, 100_000)?;
+        for batch in 0..history.batches().count() as u64 {
+            let rows = (0..SLOTS).flat_map(|slot| history.rows(batch..batch + 1, slot));
+            let set = |command: Command, row| command.key(history.name(row)).arg(&history.value(row)[..]);
+            client.write(rows.fold(Command::new("MSET"), set)).await?;
+        }
+        Ok(())
+    });
+    fill.unwrap();
+    let written = std::mem::take(&mut *cluster.1.lock().unwrap());
+    let (bytes, loaded) = run_on(&cluster, &plan);
+    assert_eq!((past_bookings(&loaded), runs_of("wallet:", &loaded).len()), (0, 0));
+    assert_eq!(past_bookings(&written) * 256, bytes);
+    assert_eq!(BTreeSet::from_iter(&written).len(), written.len());
 }
 
 #[test]

@@ -17,6 +17,7 @@ use super::*;
 
 mod filters;
 mod formats;
+mod growth;
 mod in_order;
 mod memory;
 mod parity;
