@@ -13,6 +13,7 @@ The variants in DATA/variants.toml take turns in shuffled slices, which all mach
 
 import contextlib
 import functools
+import itertools
 import json
 import math
 import multiprocessing
@@ -22,6 +23,7 @@ import random
 import socket
 import struct
 import sys
+import threading
 import time
 import tomllib
 from collections.abc import Iterator
@@ -32,7 +34,11 @@ SLICE_S = 4
 STALL_S = 0.003
 NAP_S = 0.005
 PROBE_NAP_S = 0.0003
+LEAST_THREAD_US = 500
 TCP_COUNTERS = "OutSegs RetransSegs TCPPureAcks DelayedACKs TCPLossProbes TCPTimeouts RcvbufErrors".split()
+WARM_S = 15
+DISCARD_PORT = 9
+ESTABLISHED = "01"
 DAY_MS = 86_400_000
 
 
@@ -112,6 +118,7 @@ def counters(data: pathlib.Path, device: str) -> dict[str, int]:
     with contextlib.suppress(OSError):
         stat = list(map(int, read(f"/sys/dev/block/{os.major(disk)}:{os.minor(disk)}/stat").split()))
         found |= {"disk_reads": stat[0], "disk_writes": stat[4], "disk_ms": stat[9]}
+        found |= {"read_kb": stat[2] // 2, "written_kb": stat[6] // 2}
     return found | {"page_faults": int(read("/proc/vmstat").partition("pgfault ")[2].split()[0])}
 
 
@@ -134,7 +141,7 @@ class Threads:
                     self.known[task] = name, (new := [ran_ns // 1000, queued_ns // 1000, turns])
                     if new != old:
                         sums[name] = [it + b - a for it, a, b in zip(sums.get(name, [0] * 3), old, new, strict=True)]
-        return sums
+        return {name: used for name, used in sums.items() if used[0] >= LEAST_THREAD_US}
 
     def renice(self, process: str, nice: dict[str, int]) -> None:
         for task, (name, _) in self.known.items():
@@ -162,6 +169,30 @@ def flip(data: pathlib.Path, at_s: float, threads: Threads) -> None:
             threads.renice((data / "node.pid").read_text(), variant.get("nice", {}))
 
 
+def evict(folder: pathlib.Path) -> None:
+    for path in filter(pathlib.Path.is_file, folder.rglob("*")):
+        with open(path) as file:
+            os.fsync(file)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def connected_hosts(hosts: list[str]) -> set[str]:
+    rows = (line.split() for line in pathlib.Path("/proc/net/tcp").read_text().splitlines()[1:])
+    addresses = {socket.inet_ntoa(struct.pack("=I", int(row[2][:8], 16))) for row in rows if row[3] == ESTABLISHED}
+    return {host for host in hosts if socket.gethostbyname(host) in addresses}
+
+
+def keep_warm(shards: list[list[str]], is_server: bool) -> None:
+    """Sends servers an empty datagram every so often, which they refuse. A generator leaves out the shards that it does not use."""
+    random.shuffle(shards)
+    with socket.socket(type=socket.SOCK_DGRAM) as link:
+        for hosts in itertools.cycle(shards):
+            with contextlib.suppress(OSError):
+                for host in hosts if is_server or connected_hosts(hosts) else []:
+                    link.sendto(b"", (host, DISCARD_PORT))
+            time.sleep(WARM_S / len(shards))
+
+
 def main() -> None:
     data, offset_s, device = pathlib.Path(sys.argv[1]), clock_offset_s(sys.argv[2]), sys.argv[3]
     for core in os.sched_getaffinity(0):
@@ -169,6 +200,8 @@ def main() -> None:
             for at_s, late_s in stalls(core, NAP_S, math.inf):
                 say({"at": round(at_s + offset_s, 4), "core": core, "stall_ms": round(1e3 * late_s, 1)})
             return
+    if shards := [hosts.split(",") for hosts in sys.argv[4:]]:
+        threading.Thread(target=keep_warm, args=[shards, (data / "node").exists()], daemon=True).start()
     threads, before = Threads(), counters(data, device)
     threads.since_last()
     while True:
