@@ -220,6 +220,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Ranges, bits and floats](strings-and-floats.md)
 - [Hashes](hashes.md)
 - [Lists, sets and sorted sets](collections.md)
+- [Commands over large collections](large-collections.md)
 - [Loading a large collection](sorted-set-loads.md)
 - [Streams](streams.md)
 - [Consumer groups](consumer-groups.md)

@@ -1,5 +1,7 @@
 # Letting the benchmark see a full store
 
+Status: current.
+
 **Problem.** Every figure of the main job was of a nearly empty store, or of one [filled with 4 KiB blobs](more-data-than-memory.md) that no booking reads. A separate program, with no audit, filled one shard with
 32 GB of seats and records. That shard made 10 to 16 read calls a booking in place of one, and its highest rate halved. `skein bench` could show none of it:
 

@@ -1,5 +1,7 @@
 # A folder that had just been formatted was still locked
 
+Status: fixed.
+
 A test that made a local cluster failed once on a busy machine: a node found its new folder in use by another process.
 
 ## Cause

@@ -53,6 +53,8 @@ struct Query<'a> {
 struct Input<'a> {
     key: &'a [u8],
     value_type: ValueType,
+    /// If not, it may only have yet to be fetched, and be of any size. So it is read only where all of it would be needed.
+    exists: bool,
     size_hint: u64,
     weight: f64,
 }
@@ -78,6 +80,9 @@ impl Input<'_> {
     /// The members that this input has in common with `members`, with the scores that they have here. The work is in
     /// proportion to what is read, and so to the cost.
     fn look_up(&self, members: &Scores, data: &mut Access) -> Result<Members, Error> {
+        if !self.exists || members.is_empty() {
+            return Ok(Members::new());
+        }
         if self.size_hint <= members.len() as u64 {
             let all = self.read_all(data)?.into_iter();
             return Ok(all.filter(|(member, _)| members.contains_key(member)).collect());
@@ -140,13 +145,15 @@ impl<'a> Query<'a> {
     /// Checks the types of all keys first, as Redis does. That also fetches their headers in one round.
     fn inputs(&self, data: &mut Access) -> Result<Vec<Input<'a>>, Error> {
         let input = |(at, &key): (usize, &&'a [u8])| {
-            let value_type = data.value_type(key)?.unwrap_or(ValueType::Set);
+            let found = data.value_type(key)?;
+            let value_type = found.unwrap_or(ValueType::Set);
             if value_type != ValueType::Set && value_type != self.result_type {
                 return Err(Error::WrongType);
             }
             Ok(Input {
                 key,
                 value_type,
+                exists: found.is_some(),
                 size_hint: data.size_hint(key),
                 weight: self.weights.get(at).copied().unwrap_or(1.0),
             })
@@ -172,6 +179,9 @@ impl<'a> Query<'a> {
                 }
             }
             return Ok(union);
+        }
+        if self.operation == Operation::Intersection && inputs.iter().any(|input| !input.exists) {
+            return Ok(Scores::new());
         }
         let weighted = |(member, score): (Blob, f64)| (member, or_zero(inputs[0].weight * score));
         let mut members: Scores = inputs[0].read_all(data)?.into_iter().map(weighted).collect();

@@ -4,7 +4,9 @@
 
 use skein_commands::Session;
 use skein_data::limits::MAX_VALUE_BYTES;
+use skein_data::{Op, ValueType};
 
+use crate::guesses::attempts;
 use crate::memory::Memory;
 use crate::pipelines::encode;
 
@@ -152,4 +154,28 @@ fn the_keys_of_a_blocked_command_count_as_its_clients_memory() {
     session.receive(&encode(&[&["BLPOP"], &["k"; 1_000][..], &["0"]].concat()));
     assert!(session.poll_request(&Memory::default()).is_some());
     assert!(session.spare_bytes() > 500_000);
+}
+
+#[test]
+fn a_large_set_that_only_filters_is_never_read_whole() {
+    let mut memory = Memory::default();
+    for first in (0..20_000).step_by(2_000) {
+        eval(&mut memory, &format!("for i = 1, 2000 do redis.call('SADD', '{{a}}large', {first} + i) end"));
+    }
+    ask(&mut memory, &["SADD", "{b}small", "7", "19999", "none"]);
+    let cases: [(&[&str], _); 5] = [
+        (&["SINTER", "{b}small", "{a}large"], "*2"),
+        (&["SINTER", "{a}large", "{b}small"], "*2"),
+        (&["SINTER", "{a}large", "{c}missing"], "*0"),
+        (&["SDIFF", "{b}small", "{a}large"], "*1"),
+        (&["ZINTERSTORE", "{c}both", "2", "{a}large", "{b}small"], ":2"),
+    ];
+    for (words, expected) in cases {
+        let (reply, attempts) = attempts(&mut memory, words, |_| {});
+        assert_eq!(reply, expected, "{words:?}");
+        for step in attempts.iter().flat_map(|attempt| &attempt.transaction.steps) {
+            let is_whole = step.op == Op::read_all(ValueType::Set);
+            assert!(!is_whole || *step.key.name != *b"{a}large", "{words:?}");
+        }
+    }
 }
