@@ -141,6 +141,7 @@ The `Status:` line under each title says whether the entry still applies.
 - [Where a slow request waited](traces.md)
 - [Leaders on starved machines](starved-leaders.md)
 - [One policy for leadership transfers](leadership-policy.md)
+- [Leaders and timers that know sites](leaders-that-know-sites.md)
 - [Choosing leaders by what their hosts withhold](leaders-by-steal.md)
 - [A transfer of leadership in one message delay](succession.md)
 - [Idle shards](idle-shards.md)

@@ -37,7 +37,8 @@ pub use replacement::{
 };
 pub use restart::{Restarted, RollingRestart};
 pub use skein_config::{
-    Address, Config, FolderId, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone, is_same_host,
+    Address, Config, FolderId, LeadPreference, MAX_ID_BYTES, NodeConfig, Origin, ShardConfig, Zone,
+    is_same_host,
 };
 pub use skein_format::{LearnerState, MoveOrder, MoveReport, NodeId, Order, Role};
 pub use skein_monitoring::{NodeStatus, Release, StoreStatus};

@@ -21,6 +21,7 @@ mod address;
 mod cluster_id;
 mod founders;
 mod generation;
+mod lead;
 mod origin;
 mod replacement;
 mod roster;
@@ -42,6 +43,7 @@ use skein_trust::PeerIdentity;
 
 pub use address::{Address, is_same_host};
 pub use cluster_id::ClusterId;
+pub use lead::LeadPreference;
 pub use origin::Origin;
 pub use replacement::{Assignment, ClaimRequest};
 pub use sites::Sites;
@@ -67,6 +69,9 @@ pub struct Config {
     /// The sites that the nodes play, if they share a machine.
     #[serde(default, skip_serializing_if = "Sites::is_empty")]
     pub sites: Sites,
+    /// The zones in which leaders should be, the best first, until `skein lead` says otherwise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lead_zones: Vec<Zone>,
     /// How long the answer to a `ONCE` token is kept.
     #[serde(default = "default_keep_tokens", with = "humantime_serde")]
     pub keep_tokens: Duration,
@@ -189,7 +194,7 @@ impl ShardConfig {
 pub struct NodeConfig {
     /// Its name, unique in the cluster.
     pub id: String,
-    /// Its failure domain, if that is known. Only tools use it.
+    /// Its failure domain, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<Zone>,
     /// Where it speaks RESP.
@@ -279,6 +284,7 @@ impl Config {
             cluster,
             delay: Duration::ZERO,
             sites: Sites::default(),
+            lead_zones: Vec::new(),
             keep_tokens: default_keep_tokens(),
             keep_changes: default_keep_changes(),
             rollback_tolerance: None,

@@ -134,6 +134,9 @@ pub struct NodeStatus {
     pub restore: skein_data::RestoreStage,
     /// Which server of its shard is being replaced.
     pub succession: skein_data::Succession,
+    /// Where its shard's leader should be.
+    #[serde(skip_serializing_if = "skein_config::LeadPreference::is_default")]
+    pub lead: skein_config::LeadPreference,
     /// The successors in its shard that it has seen replaced in turn within the last hour.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub former_successors: Vec<skein_config::NodeConfig>,

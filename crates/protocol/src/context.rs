@@ -165,7 +165,7 @@ impl Context {
             self.loopback.push_back(message);
         } else if !self.is_learner {
             self.send_waiting(to);
-            let ping = self.measurements.ping(to, &message, self.now_us, &self.settings.timing);
+            let ping = self.measurements.ping(to, &message, self.now_us, &self.settings);
             let has_deadline = matches!(
                 message,
                 Message::Request(Request::Part { .. } | Request::Read(..) | Request::QueryStatus(_))
@@ -185,7 +185,7 @@ impl Context {
         self.shard_clock.read(self.monotonic_us).expect("a leader has started the clock")
     }
 
-    /// The least round trip to other nodes that it has measured lately.
+    /// The least round trip that it has measured lately, to the farthest site that it waits for.
     pub fn round_trip_us(&self) -> u64 {
         self.measurements.round_trip_us(&self.settings.timing)
     }
@@ -213,7 +213,7 @@ impl Context {
     /// Records the answer to the ping that was sent at `sent_us`.
     pub fn on_pong(&mut self, from: NodeId, sent_us: u64, wall_us: u64) {
         self.distances.on_pong(from.shard, sent_us, self.now_us);
-        let is_awaited = self.measurements.on_pong(sent_us, self.now_us, &self.settings.timing);
+        let is_awaited = self.measurements.on_pong([from, self.me], sent_us, self.now_us, &self.settings);
         self.timing = self.measurements.timing(&self.settings.timing);
         if is_awaited && from.shard == self.me.shard {
             let (now, shard) = (self.clocks(), (self.me.replica, self.settings.majority()));

@@ -49,6 +49,8 @@ pub struct Settings {
     pub awaits_restore: bool,
     /// Whether any two nodes of the cluster have the same host.
     pub shares_hosts: bool,
+    /// Where the nodes are, and which should lead.
+    pub geography: crate::Geography,
     /// Only leaders talk to other shards, unless one fails. That takes a fifth of the links, and pays where hundreds of nodes share a machine. Elsewhere it
     /// is off, for it adds a message delay to a quiet commit, and `retry_us` to an idle shard's failover. See `journal/a-thousand-nodes.md`.
     pub spares_links: bool,
@@ -92,6 +94,7 @@ impl Settings {
             skipped: Vec::new(),
             awaits_restore: false,
             shares_hosts: true,
+            geography: Default::default(),
             spares_links: false,
             packet_budget: None,
             order: skein_format::Order::ConflictAware,

@@ -41,6 +41,7 @@ mod membership;
 mod monitoring;
 mod moves_note;
 mod net;
+mod preference;
 mod release;
 mod replica_handle;
 mod run;

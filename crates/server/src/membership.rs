@@ -24,6 +24,7 @@ use skein_storage::DataDir;
 
 use crate::error::Error;
 use crate::levels::OwnLevels;
+use crate::preference::OwnPreference;
 use crate::sites::SiteLinks;
 
 /// The name of the note in the data folder that lists the replacements.
@@ -47,6 +48,7 @@ pub(crate) struct Membership {
     pub started_ms: u64,
     pub levels: OwnLevels,
     pub site_links: SiteLinks,
+    pub preference: OwnPreference,
     own: NodeConfig,
     current: RwLock<Arc<Config>>,
     /// The replicas whose replacements it keeps to itself.
@@ -64,11 +66,13 @@ impl Membership {
         let (withheld, unplaced, saving) = Default::default();
         let levels = OwnLevels::new(dir.clone(), config.founding_level);
         let (settings, started_ms) = (config.settings(), crate::clock::unix_us() / 1_000);
-        let site_links = SiteLinks::new(&config, &own);
+        let (site_links, preference) =
+            (SiteLinks::new(&config, &own), OwnPreference::load(&config, dir.clone()));
         let membership = Self {
             me,
             own,
             site_links,
+            preference,
             settings,
             started_ms,
             levels,

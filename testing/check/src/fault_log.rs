@@ -30,10 +30,14 @@ pub enum FaultKind {
     MoveAside,
     /// Killed, paused or cut off for so long that its peers must be able to restart without it.
     Outage,
+    /// Frozen together with all of its site, and then rebooted.
+    SiteOff,
+    /// Cut off together with all of its site.
+    SiteCut,
 }
 
 impl FaultKind {
-    pub(crate) const ALL: [Self; 12] = [
+    pub(crate) const ALL: [Self; 14] = [
         Self::Kill,
         Self::Reboot,
         Self::Pause,
@@ -46,6 +50,8 @@ impl FaultKind {
         Self::Replace,
         Self::MoveAside,
         Self::Outage,
+        Self::SiteOff,
+        Self::SiteCut,
     ];
 
     /// Its name for people.
@@ -63,6 +69,8 @@ impl FaultKind {
             Self::Replace => "replacement",
             Self::MoveAside => "folder moved aside",
             Self::Outage => "long outage",
+            Self::SiteOff => "power cut of a site",
+            Self::SiteCut => "cut of a site",
         }
     }
 }

@@ -37,6 +37,9 @@ pub struct Args {
     /// A delay to add one way on every link
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     delay: Option<Duration>,
+    /// Spread the nodes over three sites, 2 to 10 ms apart, prefer leaders at the first, and lose whole sites too
+    #[arg(long, conflicts_with = "upgrade")]
+    sites: bool,
     /// Which transactions wait for one another [default: conflict-aware]
     #[arg(long, value_parser = delivery_parser())]
     delivery: Option<Order>,
@@ -63,8 +66,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let first_seed = args.seed.unwrap_or_else(|| fastrand::u32(..).into());
     let rounds = (args.duration.div_duration_f64(LONGEST_ROUND).ceil() as u32).max(1);
     let (shards, replicas, memory) = (Some(args.shards), Some(args.replicas), Some(NODE_MEMORY));
-    let spec =
+    let mut spec =
         Spec { shards, replicas, memory, delay: args.delay, delivery: args.delivery, ..Spec::default() };
+    if args.sites {
+        spec.sites = ["a", "b", "c"].map(|name| name.parse().expect("it is one word")).into();
+        spec.lead_zones = spec.sites[..2].into();
+        spec.site_delays = [("a-b", 2), ("a-c", 5), ("b-c", 10)]
+            .map(|(link, ms)| (link.into(), Duration::from_millis(ms)))
+            .into();
+    }
     let mut stats = Stats::default();
     for number in 0..rounds {
         let dir = tempfile::Builder::new().prefix("skein-check-").tempdir()?;

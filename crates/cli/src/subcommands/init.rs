@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytesize::ByteSize;
 use humantime::parse_duration;
-use skein_cluster::{Config, Deployment, Error, Host};
+use skein_cluster::{Config, Deployment, Error, Host, Zone};
 
 const STEPS: &str = "\
 A new cluster starts only on the data folders whose ids its config names. With `skein` on every server, and the same
@@ -42,6 +42,9 @@ pub struct Args {
     /// Replicas per shard: 1, 3 or 5
     #[arg(long, value_name = "N", default_value_t = 3)]
     replicas: u8,
+    /// The zones in which leaders should be, the best first. Name those near the clients [default: anywhere]
+    #[arg(long, value_name = "ZONES", value_delimiter = ',')]
+    lead_zones: Vec<Zone>,
     /// The client port of each host's first node. Each node takes four ports from there up
     #[arg(long, default_value_t = 6379)]
     port: u16,
@@ -75,6 +78,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     config.keep_tokens = args.keep_tokens.unwrap_or(config.keep_tokens);
     config.delay = args.delay.unwrap_or(config.delay);
     config.rollback_tolerance = args.rollback_tolerance;
+    config.check_lead_zones(&args.lead_zones)?;
+    config.lead_zones = args.lead_zones;
     config.locked = !args.insecure;
     config.awaits_restore = args.for_restore;
     config.validate()?;

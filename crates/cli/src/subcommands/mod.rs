@@ -15,6 +15,7 @@ mod heal;
 mod import;
 mod init;
 mod issue_cert;
+mod lead;
 mod move_slots;
 mod node;
 mod rebalance;
@@ -89,6 +90,8 @@ pub enum Command {
     Rebalance(rebalance::Args),
     /// Move slots, with their keys, to another shard, while the cluster keeps serving
     Move(move_slots::Args),
+    /// Show or choose the zones in which leaders should be, or drain the leadership of a host
+    Lead(lead::Args),
     /// Restart every node, one replica of each shard at a time, while the cluster keeps serving
     Restart(restart::Args),
     /// Show each node's version and level, or turn on the newest formats
@@ -137,6 +140,7 @@ impl Command {
             Self::RemoveShard(args) => remove_shard::run(args),
             Self::Rebalance(args) => rebalance::run(args),
             Self::Move(args) => move_slots::run(args),
+            Self::Lead(args) => lead::run(args),
             Self::Restart(args) => restart::run(args),
             Self::Upgrade(args) => upgrade::run(args),
             Self::Release => restart::print_release(),

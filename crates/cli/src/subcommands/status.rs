@@ -89,7 +89,7 @@ fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
         slots,
         node.id.clone(),
         role,
-        node.client.to_string(),
+        node.zone.as_ref().map_or(node.client.to_string(), |zone| format!("{} ({zone})", node.client)),
         rate,
         p99,
         lag,

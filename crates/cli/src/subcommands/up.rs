@@ -29,6 +29,9 @@ pub struct Args {
     /// Spread each shard's replicas over these sites, such as a,b,c, to rehearse distance and the loss of one
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     sites: Vec<Zone>,
+    /// The sites in which leaders should be, the best first, until `skein lead` says otherwise
+    #[arg(long, value_name = "SITES", value_delimiter = ',')]
+    lead_zones: Vec<Zone>,
     /// A delay to add one way on every link, such as 1ms, or between two sites, such as a-b=5ms. It may be repeated
     #[arg(long, value_name = "[SITE-SITE=]TIME", value_parser = parse_delay)]
     delay: Vec<(Option<String>, Duration)>,
@@ -75,6 +78,7 @@ impl Args {
             replicas: self.replicas,
             port: self.port,
             sites: self.sites,
+            lead_zones: self.lead_zones,
             delay: self.delay.iter().rfind(|(link, _)| link.is_none()).map(|&(_, time)| time),
             site_delays: self.delay.into_iter().filter_map(|(link, time)| Some((link?, time))).collect(),
             keep_tokens: self.keep_tokens,

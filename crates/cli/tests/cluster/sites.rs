@@ -78,3 +78,33 @@ fn losing_any_one_site_loses_nothing() {
     }
     cluster.audit(load);
 }
+
+#[test]
+fn leaders_follow_the_operators_choice_even_through_nodes_that_missed_it() {
+    let lead_zones = vec!["a".parse().unwrap(), "b".parse().unwrap()];
+    let cluster = Cluster::start_like(Spec { lead_zones, ..three_sites() }, 2);
+    let wait_for = |wanted: &str| _ = cluster.wait_until(|status| leaders(status) == wanted);
+    wait_for("aa");
+    let lead = |words: &str| skein(cluster.local.dir(), &format!("lead {words}"));
+    for (words, advice) in [
+        ("--zones b,d", "its zones are a,b,c"),
+        ("--zones b,b", "only once"),
+        ("--avoid db9", "no host or node"),
+        ("--avoid 127.0.0.1", "every node of shard 0"),
+        ("--zones b --shard 2", "no such shard"),
+    ] {
+        fails_saying(&mut lead(words), advice);
+    }
+    assert_eq!(run(&cluster, "lead").matches("a,b").count(), 2);
+
+    run(&cluster, "fault power-off a");
+    cluster.wait_until(ClusterStatus::is_serving);
+    run(&cluster, "lead --zones c,a --timeout 10m");
+    run(&cluster, "lead --avoid s0c --timeout 10m");
+    run(&cluster, "fault power-on a");
+    wait_for("ac");
+    run(&cluster, "lead --allow s0c --timeout 10m");
+    cluster.local.stop().unwrap();
+    cluster.local.start().unwrap();
+    wait_for("cc");
+}

@@ -32,6 +32,8 @@ pub struct Spec {
     pub sites: Vec<Zone>,
     /// The delays of links between those, such as `a-b`.
     pub site_delays: Vec<(String, Duration)>,
+    /// See [`Config::lead_zones`].
+    pub lead_zones: Vec<Zone>,
     /// See [`Config::keep_tokens`].
     pub keep_tokens: Option<Duration>,
     /// See [`Config::rollback_tolerance()`].
@@ -112,6 +114,10 @@ impl Spec {
     fn with_settings(&self, mut config: Config) -> Result<Config, Error> {
         config.delay = self.delay.unwrap_or(config.delay);
         self.site_delays.iter().try_for_each(|(link, delay)| config.sites.set_delay(link, *delay))?;
+        if !self.lead_zones.is_empty() {
+            config.check_lead_zones(&self.lead_zones)?;
+            config.lead_zones.clone_from(&self.lead_zones);
+        }
         config.rollback_tolerance = self.rollback_tolerance.or(config.rollback_tolerance);
         config.delivery = self.delivery.unwrap_or(config.delivery);
         config.all_local_users = self.all_local_users.unwrap_or(config.all_local_users);

@@ -8,6 +8,7 @@ mod diagnostics;
 mod differences;
 mod http;
 mod known_map;
+mod lead;
 mod levels;
 mod moves;
 mod resizing;

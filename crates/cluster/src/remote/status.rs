@@ -265,6 +265,7 @@ impl ClusterStatus {
         let answers = Vec::from_iter(status.nodes().flat_map(|node| &node.status));
         status.warnings.extend(super::differences::warnings(&answers));
         status.warnings.extend(status.orphan_warning());
+        status.warnings.extend(status.lead_warning(config));
         let leaving = status.latest_list().map(|(_, list)| list.leaving.clone()).unwrap_or_default();
         for ShardStatus { id, is_leaving, .. } in
             status.shards.iter_mut().filter(|it| leaving.contains(&it.id))

@@ -60,6 +60,8 @@ pub enum Command {
     Busy(u64),
     /// A timer has woken the host's thread so many microseconds late. Without these there is no batching delay.
     Woken(u64),
+    /// The [geography](crate::Settings::geography) has changed.
+    Locate(crate::Geography),
     /// An experiment fixes the pace, or frees it again.
     FixPace(FixedPace),
     /// An experiment sets the [budget](crate::Settings::packet_budget).
@@ -110,8 +112,11 @@ impl Replica {
                     self.stopwatch.excuse(busy_us);
                 }
             }
-            Command::Woken(late_us) => cx.pacing.on_woken(late_us, cx.round_trip_us()),
+            Command::Woken(late_us) => {
+                cx.pacing.on_woken(late_us, cx.measurements.nearest_us(&cx.settings.timing))
+            }
             Command::SetPacketBudget(budget) => cx.settings.packet_budget = budget,
+            Command::Locate(geography) => cx.settings.geography = geography,
             Command::FixPace(fixed) => cx.pacing.fixed = fixed,
         }
     }

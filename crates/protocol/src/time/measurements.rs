@@ -13,8 +13,9 @@
 //!
 //! Every measurement is bounded by the configured timers, and no rule's safety depends on any of them.
 
+use super::sites::{Least, Sites};
 use crate::time::Backoff;
-use crate::{GroupMessage, MAX_REPLICAS, Message, NodeId, Request, Timing};
+use crate::{GroupMessage, MAX_REPLICAS, Message, NodeId, Request, Settings, Timing};
 
 const HEARTBEATS_PER_PING: u64 = 4;
 
@@ -31,9 +32,12 @@ const QUORUMS_PER_PERIOD: u64 = 4;
 #[derive(Clone, Debug)]
 pub(crate) struct Measurements {
     pings: Pings,
-    /// The minimum round trip in this period, and in the last one that had a sample.
-    least_round_trips_us: [Option<u64>; 2],
-    period_ends_us: u64,
+    least_round_trip: Least,
+    sites: Sites,
+    /// See [`sites`](super::sites). It is 0 without a geography.
+    reach_us: u64,
+    /// When each replica last answered as this one's follower.
+    answered_us: [Option<u64>; MAX_REPLICAS],
     /// How much longer than the minimum a round trip takes.
     queueing: Estimate,
     sync: Estimate,
@@ -85,22 +89,33 @@ impl Measurements {
                 skips: 0,
                 followers_us: [0; _],
             },
-            least_round_trips_us: [None; 2],
-            period_ends_us: 0,
+            least_round_trip: Least::default(),
+            sites: Sites::default(),
+            reach_us: 0,
+            answered_us: [None; _],
             queueing: Estimate::default(),
             sync: Estimate::default(),
         }
     }
 
     /// The ping to send along with `message`, if one is due. Pings go only to nodes that are sent a message anyway.
-    pub fn ping(&mut self, to: NodeId, message: &Message, now_us: u64, base: &Timing) -> Option<Message> {
-        let pings = &mut self.pings;
+    pub fn ping(
+        &mut self,
+        to: NodeId,
+        message: &Message,
+        now_us: u64,
+        settings: &Settings,
+    ) -> Option<Message> {
+        let (pings, base) = (&mut self.pings, &settings.timing);
         let is_carrier = matches!(
             message,
             Message::Group(..) | Message::Ack(_) | Message::Request(Request::Part { .. } | Request::Read(..))
         );
         let follower =
             matches!(message, Message::Group(_, GroupMessage::Append(_))).then_some(usize::from(to.replica));
+        if !settings.geography.0.is_empty() && is_carrier && !matches!(message, Message::Group(..)) {
+            self.sites.need(settings.geography.of(to).site, now_us + QUORUMS_PER_PERIOD * base.quorum_us);
+        }
         let is_overdue = |at: usize| now_us - pings.followers_us[at] > QUORUMS_WITHOUT_PING * base.quorum_us;
         if pings.awaited_us.is_some() || !follower.is_some_and(is_overdue) {
             if !is_carrier || pings.next.urgency(now_us).is_none() {
@@ -125,18 +140,32 @@ impl Measurements {
     }
 
     /// Returns whether it answers the last ping.
-    pub fn on_pong(&mut self, sent_us: u64, now_us: u64, base: &Timing) -> bool {
+    pub fn on_pong(
+        &mut self,
+        [from, me]: [NodeId; 2],
+        sent_us: u64,
+        now_us: u64,
+        settings: &Settings,
+    ) -> bool {
         if self.pings.awaited_us.take_if(|awaited_us| *awaited_us == sent_us).is_none() {
             return false;
         }
-        let took_us = now_us - sent_us;
-        if now_us >= self.period_ends_us {
-            self.period_ends_us = now_us + QUORUMS_PER_PERIOD * base.quorum_us;
-            self.least_round_trips_us = [None, self.least_round_trips_us[0]];
+        let Settings { timing: base, geography, .. } = settings;
+        let (took_us, period_us) = (now_us - sent_us, QUORUMS_PER_PERIOD * base.quorum_us);
+        self.least_round_trip.add(took_us, now_us, period_us);
+        if !geography.0.is_empty() {
+            let at = usize::from(from.replica);
+            let is_follower = from.shard == me.shard && self.pings.followers_us[at] == sent_us;
+            if is_follower {
+                self.answered_us[at] = Some(now_us);
+            }
+            self.sites.on_pong(geography.of(from).site, took_us, now_us, period_us);
+            let answers =
+                |&at: &u8| self.answered_us[usize::from(at)].is_some_and(|at_us| now_us - at_us < period_us);
+            let followers = (0..settings.replicas).filter(answers).map(|replica| NodeId { replica, ..me });
+            self.reach_us = self.sites.reach_us(followers, settings.majority() - 1, geography, now_us);
         }
-        let least_us = &mut self.least_round_trips_us[0];
-        *least_us = Some(least_us.unwrap_or(took_us).min(took_us));
-        self.queueing.add(took_us.saturating_sub(self.round_trip_us(base)), base.retry_us);
+        self.queueing.add(took_us.saturating_sub(self.round_trip_to_us(from, settings)), base.retry_us);
         true
     }
 
@@ -144,10 +173,21 @@ impl Measurements {
         self.sync.add(took_us, 2 * base.patience_us);
     }
 
-    /// The round trip without queueing. Until one has been measured, this is a generous guess.
+    /// The round trip to the nearest node, without queueing. Until one has been measured, this is a generous guess.
+    pub fn nearest_us(&self, base: &Timing) -> u64 {
+        self.least_round_trip.us().unwrap_or(base.probe_us).min(base.refuse_us / 4)
+    }
+
+    /// The same, or that to the farthest site that it waits for.
     pub fn round_trip_us(&self, base: &Timing) -> u64 {
-        let least_us = self.least_round_trips_us.into_iter().flatten().min();
-        least_us.unwrap_or(base.probe_us).min(base.refuse_us / 4)
+        self.nearest_us(base).max(self.reach_us.min(base.refuse_us / 4))
+    }
+
+    /// The same for the site of `node`, as far as that is known.
+    pub fn round_trip_to_us(&self, node: NodeId, settings: &Settings) -> u64 {
+        self.sites
+            .round_trip_us(settings.geography.of(node).site)
+            .unwrap_or(self.nearest_us(&settings.timing))
     }
 
     /// How long a save has taken lately.

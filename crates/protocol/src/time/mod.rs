@@ -1,6 +1,7 @@
 //! Time as the host reports it, and as the timers see it.
 //!
 //! - [`measurements`] derives the timers from round trips and sync times.
+//! - [`sites`] lengthens them where a node waits for other sites.
 //! - [`distances`] finds the shards that are too far away for those.
 //! - [`pacing`] decides how long work waits for a batch, by the [`machine_load`] among other things, unless an experiment gives a [`fixed_pace`].
 //! - [`shard_clock`] keeps the time by which keys expire, through failovers and restarts.
@@ -14,6 +15,7 @@ pub(crate) mod machine_load;
 pub(crate) mod measurements;
 pub(crate) mod pacing;
 pub(crate) mod shard_clock;
+mod sites;
 pub(crate) mod traces;
 
 /// The host's clocks.

@@ -5,6 +5,7 @@ mod backup;
 mod changes;
 mod claims;
 mod dashboard;
+mod lead;
 mod metrics;
 mod moves;
 mod origin;
@@ -67,6 +68,7 @@ pub(crate) async fn serve(
         .route("/claim/tell/{id}", post(claims::tell))
         .route("/claim/withdraw/{generation}", post(claims::withdraw))
         .route("/revoke/{shard}/{replica}/{generation}", post(revocations::serve))
+        .route("/lead/{id}", post(lead::serve))
         .route("/promote/{id}", post(promote))
         .route("/fault/{fault}", post(fault))
         .layer(Extension(Arc::<turn::Turn>::default()))

@@ -6,6 +6,7 @@
 
 pub(crate) mod files;
 pub(crate) mod isolation;
+mod lead;
 pub(crate) mod monitor;
 mod observer;
 pub(crate) mod overview;

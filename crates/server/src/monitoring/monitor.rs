@@ -56,6 +56,7 @@ pub(crate) async fn run(node: Arc<Observer>, files: FileWatch) {
         last,
     };
     tokio::spawn(super::isolation::watch(node.clone()));
+    tokio::spawn(super::lead::watch(node.clone()));
     let (mut inspection, mut closing) = (Inspection::default(), None::<tokio::task::JoinHandle<()>>);
     loop {
         let mut answer = stuck::inspect(&node, STUCK_US + 12 * node.stats.round_trip_us());

@@ -141,6 +141,7 @@ impl Observer {
             shard: self.membership.me.shard,
             version: crate::release::release().version.clone(),
             levels: self.membership.levels.get(),
+            lead: self.membership.preference.get(),
             started_ms: self.membership.started_ms,
             settings: self.membership.settings.clone(),
             users: self.keys.as_ref().map(|keys| keys.users_digest()),

@@ -1,6 +1,6 @@
 //! Restarts nodes: those with an injected fault, and those that stopped by themselves.
 
-use skein_cluster::{ClusterStatus, Config, Fault};
+use skein_cluster::{ClusterStatus, Config, Fault, SiteFault};
 
 use super::state::{BadDisk, Nemesis};
 use crate::fault_log::FaultKind;
@@ -23,7 +23,11 @@ impl Nemesis<'_> {
             let remedy = match self.fault_log[injected].kind {
                 FaultKind::Pause => Fault::Resume,
                 FaultKind::Cut => Fault::Heal,
-                FaultKind::Reboot | FaultKind::Blackout => Fault::Reboot,
+                FaultKind::Reboot | FaultKind::Blackout | FaultKind::SiteOff => Fault::Reboot,
+                FaultKind::SiteCut => {
+                    _ = self.cluster.site_fault(SiteFault::HealSites, "");
+                    continue;
+                }
                 _ => Fault::Restart,
             };
             self.apply(remedy, place)?;

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::thread;
 
 use fastrand::Rng;
-use skein_cluster::{ClusterStatus, Fault, LocalCluster, NodeId};
+use skein_cluster::{ClusterStatus, Fault, LocalCluster, NodeId, SiteFault};
 
 pub use self::maintenance::MAX_REPLACEMENTS;
 pub use self::resizing::{MAX_ADDITIONS, OPERATOR};
@@ -77,6 +77,8 @@ impl<'a> Nemesis<'a> {
     fn inject_random(&mut self) -> Result<(), Error> {
         if self.rng.u8(..40) == 0 {
             return self.blackout();
+        } else if !self.cluster.config().sites.is_empty() && self.rng.u8(..8) == 0 {
+            return self.lose_site();
         }
         let status = self.cluster.remote().status(STATUS_PATIENCE)?;
         self.confirm_beside_lost_disks(&status);
@@ -146,6 +148,26 @@ impl<'a> Nemesis<'a> {
         for (place, node) in cluster.config().nodes() {
             let (node, detail) = (node.id.clone(), String::new());
             self.note(place, InjectedFault { node, kind: FaultKind::Blackout, detail, from_us, until_us: 0 });
+        }
+        Ok(())
+    }
+
+    /// Those of its nodes that have a fault already keep that one.
+    fn lose_site(&mut self) -> Result<(), Error> {
+        let (cluster, from_us) = (self.cluster.clone(), self.clock.now_us());
+        let site = self.rng.choice(&cluster.config().sites.names).expect("there are sites");
+        let kind = if self.rng.bool() { FaultKind::SiteOff } else { FaultKind::SiteCut };
+        let (until_us, noted) = (from_us + FAULT_DURATION_US.end, self.fault_log.len());
+        for (place, node) in cluster.config().nodes().filter(|(_, node)| node.zone.as_ref() == Some(site)) {
+            if !self.is_faulty(place) && (kind == FaultKind::SiteCut || self.apply(Fault::Pause, place)?) {
+                self.faulty.push((place, self.fault_log.len()));
+                let (node, detail) = (node.id.clone(), format!("site {site}"));
+                self.fault_log.push(InjectedFault { node, kind, detail, from_us, until_us });
+            }
+        }
+        if kind == FaultKind::SiteCut && self.fault_log.len() > noted {
+            // A node may end before it answers, which is for `revive` to judge.
+            _ = cluster.site_fault(SiteFault::CutSite, &site.to_string());
         }
         Ok(())
     }

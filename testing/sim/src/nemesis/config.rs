@@ -5,7 +5,7 @@
 
 use skein_data::SlotMap;
 use skein_data::limits::MAX_COST_BYTES;
-use skein_protocol::{Limits, Order, PacketBudget, Settings, Timing};
+use skein_protocol::{Geography, Limits, Location, Order, PacketBudget, Settings, Timing};
 
 use crate::rng::Rng;
 use crate::world::{Conditions, Cpu};
@@ -35,11 +35,27 @@ pub(super) fn settings(tick_us: u64, rng: &mut Rng) -> Settings {
     }
 }
 
+/// Draws what depends on the machines that the nodes have.
+pub(super) fn place(seed: u64, tick_us: u64, settings: &mut Settings) {
+    settings.packet_budget = packet_budget(seed, tick_us);
+    settings.geography = geography(seed, settings.slots.shards());
+}
+
 /// In one seed of seven, followers carry for leaders that send any packets to other shards, or more than one in some ticks.
-pub(super) fn packet_budget(seed: u64, tick_us: u64) -> Option<PacketBudget> {
+fn packet_budget(seed: u64, tick_us: u64) -> Option<PacketBudget> {
     let (mut rng, some) = (Rng::new(!seed), (250_000 / tick_us) as u32);
     let (all, urgent) = (rng.pick(&[0, 0, some]), rng.pick(&[0, 0, some, u32::MAX]));
     (seed % 7 == 3).then_some(PacketBudget { all, urgent })
+}
+
+/// In one seed of eleven, nodes are at random sites and have random ranks, so that leaders keep going home beside all faults.
+fn geography(seed: u64, shards: u16) -> Geography {
+    let mut rng = Rng::new(seed.rotate_left(17));
+    let mut location =
+        |_| Location { site: rng.pick(&[0, 1, 2]), rank: rng.pick(&[0, 1, 2, Location::AVOIDED]) };
+    Geography(
+        (0..if seed % 11 == 5 { shards } else { 0 }).map(|_| std::array::from_fn(&mut location)).collect(),
+    )
 }
 
 /// With real disks, a tick of this length stands for a cluster that has the timers of a real one.

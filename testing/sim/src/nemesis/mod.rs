@@ -215,8 +215,8 @@ impl Nemesis {
         let sequence = theme.draw_sequence(&mut rng);
         (sequence.configure)(&mut settings, &mut conditions, tick_us);
         moves::configure(seed, &mut settings);
-        settings.packet_budget = config::packet_budget(seed, tick_us);
         resizing::configure(seed, &mut settings);
+        config::place(seed, tick_us, &mut settings);
         settings.rollback_tolerance = settings.rollback_tolerance.min(settings.replicas / 2);
         let sequence_shard = rng.index(settings.slots.shards().into()) as ShardId;
         let (mut world, boot_ticks) = match disks {

@@ -117,6 +117,10 @@ impl World {
             self.machine(peer).paused_until_us.max(there_us).max(back_us).saturating_sub(self.now_us);
         let round_trip_us: u64 =
             links.map(|link| self.conditions.transit_us(link, "check", &mut self.rng)).iter().sum();
+        // Among sites, a check that ignored the length of its links would hide timers that are too short for them.
+        let has_sites = !self.settings.geography.0.is_empty();
+        let round_trip_us = round_trip_us
+            + if has_sites { links.map(|link| self.links[link].extra_us).iter().sum() } else { 0 };
         self.input(
             blocked_us + 2 * round_trip_us,
             node,

@@ -80,6 +80,7 @@ mod seal_memory;
 mod seals;
 mod seeds;
 mod shard;
+mod sites;
 mod slow_disks;
 mod slow_leaders;
 mod slow_links;

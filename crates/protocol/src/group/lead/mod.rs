@@ -168,7 +168,7 @@ impl Group {
         }));
         (self.unsafe_recovery, self.hard.former_origin) = (None, None);
         self.detector.on_leading(true, cx);
-        self.leadership.on_elected();
+        self.leadership.on_elected(cx);
         cx.mark(Mark::Elected);
         cx.report(Event::Elected(self.hard.promised));
     }

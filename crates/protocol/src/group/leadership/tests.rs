@@ -20,7 +20,7 @@ fn leading(node: NodeId, fitness: Fitness) -> (Leadership, Observation, Context)
 
 /// Is elected, and returns after how many seconds it gives way, and why.
 fn serve(policy: &mut Leadership, seen: &Observation, cx: &mut Context) -> Option<(u64, TransferReason)> {
-    policy.on_elected();
+    policy.on_elected(cx);
     (0..3_000).find_map(|second| {
         cx.now_us += SECOND_US;
         if let Advice::Transfer(_, reason) = policy.advise(seen, cx)? { Some((second, reason)) } else { None }
