@@ -69,6 +69,12 @@ impl Growth for Rows {
 
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
+    // Opening a folder that is only formatted would use up its right to found the cluster.
+    anyhow::ensure!(
+        args.data.join("log").is_dir(),
+        "no node has run in {}; start the cluster once",
+        args.data.display()
+    );
     let config = Config::load(&args.config)?;
     let (shard, shards) = (config.find(&args.id)?.0.shard, config.shards.len());
     let memory_bytes = config.memory.as_u64();
