@@ -52,6 +52,9 @@ pub struct Args {
     /// Also print how often each rare branch was taken
     #[arg(long)]
     marks: bool,
+    /// Also print the waits of each tenth of a second
+    #[arg(long)]
+    timeline: bool,
 }
 
 fn fault_named(name: String) -> Result<FleetFault, &'static str> {
@@ -90,6 +93,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     say!("{report}");
     for (mark, count) in report.marks.iter().filter(|(_, count)| args.marks && *count > 0) {
         say!("{count:>9}  {mark:?}");
+    }
+    for (tenth, waits) in report.timeline.iter().enumerate().filter(|_| args.timeline) {
+        let [median_ms, p99_ms] = [500, 990].map(|per_mille| waits.us(per_mille) as f64 / 1e3);
+        say!(
+            "{:>5} ms  p50={median_ms:.1} p99={p99_ms:.1} slow={:.2}%",
+            100 * tenth,
+            100.0 * waits.slow_share()
+        );
     }
     Ok(())
 }

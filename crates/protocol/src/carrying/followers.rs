@@ -2,6 +2,9 @@
 //!
 //! A busy leader sends a round every few milliseconds, so it sees a stall almost at once. A follower that has stalled is **shunned** for many
 //! times as long, and one that often stalls thus hardly ever carries.
+//!
+//! But every ack is late at a leader that is overloaded, and needs its carriers most. So the lag that all followers share counts only against
+//! one that shows other signs of trouble.
 
 use std::collections::VecDeque;
 
@@ -19,6 +22,8 @@ const SHUNNING_FACTOR: u64 = 16;
 pub(crate) struct Rounds {
     pub sent: u64,
     pub acked: [u64; MAX_REPLICAS],
+    /// That replica has stopped answering, or its machine is far slower than the leader's.
+    pub is_ailing: [bool; MAX_REPLICAS],
 }
 
 #[derive(Clone, Debug, Default)]
@@ -31,8 +36,8 @@ pub(super) struct Followers {
 #[derive(Clone, Copy, Debug, Default)]
 struct Follower {
     acked: u64,
-    /// It has lately acked a round so soon that it cannot be at another site.
-    near_until_us: u64,
+    /// It has acked a round of this term so soon that it cannot be at another site.
+    is_near: bool,
     /// For patient parcels, and for urgent ones.
     shunned_until_us: [u64; 2],
 }
@@ -42,7 +47,7 @@ impl Followers {
     pub fn watch(&mut self, rounds: Option<Rounds>, cx: &mut Context) -> SmallVec<[(u8, u64); 2]> {
         let mut stalled = SmallVec::new();
         let last = self.rounds.back().map(|&(round, _)| round);
-        let Some(Rounds { sent, acked }) = rounds.filter(|it| Some(it.sent) >= last) else {
+        let Some(Rounds { sent, acked, is_ailing }) = rounds.filter(|it| Some(it.sent) >= last) else {
             *self = Self::default();
             return stalled;
         };
@@ -63,11 +68,9 @@ impl Followers {
             let at = usize::from(peer.replica);
             let (follower, lag_us) = (&mut self.each[at], lags_us[at]);
             let has_acked = std::mem::replace(&mut follower.acked, acked[at]) < acked[at];
-            if has_acked && latest_us[at] <= soon_us + cx.measurements.sync_us() {
-                follower.near_until_us = cx.now_us + cx.timing.quorum_us;
-            }
-            // If all are a little late, the cause is more likely the leader's own machine.
-            let is_silent = lag_us > cx.timing.retry_us / 2;
+            follower.is_near |= has_acked && latest_us[at] <= soon_us + cx.measurements.sync_us();
+            let excused_us = if is_ailing[at] { 0 } else { least_us };
+            let is_silent = lag_us > excused_us + cx.timing.retry_us / 2;
             let mut is_news = false;
             for (until_us, is_unfit) in follower
                 .shunned_until_us
@@ -97,8 +100,7 @@ impl Followers {
         let count = usize::from(cx.settings.replicas - 1);
         let first = usize::from(partner.shard).checked_rem(count)?;
         cx.peers().cycle().skip(first).take(count).map(|peer| peer.replica).find(|&replica| {
-            cx.now_us < self.each[usize::from(replica)].near_until_us
-                && !self.is_shunned(replica, urgency, cx)
+            self.each[usize::from(replica)].is_near && !self.is_shunned(replica, urgency, cx)
         })
     }
 }

@@ -560,7 +560,7 @@ impl Delegate {
                 due.push((urgency, id));
             }
         }
-        for id in most_urgent(due, RESENDS_PER_SWEEP) {
+        for id in most_urgent(directory.pace_repeats(due, cx), RESENDS_PER_SWEEP) {
             let attempt = self.sent.get_mut(&id.sequence).expect("it was just seen");
             attempt.resend.fire(cx.now_us);
             if attempt.is_decided {

@@ -102,7 +102,7 @@ impl Scheduler {
                 );
             }
         }
-        for id in most_urgent(due, QUERIES_PER_SWEEP) {
+        for id in most_urgent(env.directory.pace_repeats(due, env.cx), QUERIES_PER_SWEEP) {
             self.open.get_mut(&id).expect("it was just seen").timers.next_query.fire(now_us);
             self.reporter().query_status(id, env);
         }

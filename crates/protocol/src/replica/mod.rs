@@ -297,7 +297,7 @@ impl Replica {
         self.cx.pacing.on_turn(self.delegate.requests(), self.cx.now_us);
         let gossip_us = self.gossip.flush(&mut self.cx);
         let outcomes = self.scheduler.as_mut().map(|scheduler| std::mem::take(&mut scheduler.outcomes));
-        let rounds = self.group.start().map(|_| self.group.leader().rounds());
+        let rounds = self.cx.settings.packet_budget.and_then(|_| self.group.rounds(&self.cx));
         let carrying_us = self.carrying.dispatch(rounds.zip(outcomes), &mut self.cx);
         let needs_sweeping = self.delegate.needs_sweeping()
             || self.mover.is_busy()

@@ -18,6 +18,10 @@ use crate::{Ballot, Mark, Message, NodeId, OriginTag, Routing, TimeReading};
 /// How many shards a node probes at the full rate. If it suspects more, they share that rate.
 const SHARDS_PER_PROBE: u64 = 2;
 
+/// A slow leader hears from all other shards at once. With more than so many, each therefore probes it and asks it again less often.
+/// `journal/starved-shards.md` has the measurements.
+const FEW_SHARDS: u64 = 12;
+
 /// For how long a message from a leader shows that it still leads, in units of `quorum_us`.
 const VERIFIED_QUORUMS: u64 = 2;
 
@@ -35,6 +39,8 @@ pub(crate) struct Directory {
     missing: MissingLeaders,
     /// Its own shard's leader waits for slow disks.
     is_own_muted: bool,
+    /// When it last asked again for overdue answers.
+    repeated_us: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -145,6 +151,20 @@ impl Directory {
     pub fn ask(&mut self, shard: ShardId, message: impl Into<Message>, cx: &mut Context) {
         cx.send(self.leader(shard), message);
         self.expect(shard, cx);
+    }
+
+    /// Passes on the questions that are `due` to be repeated, unless this node has repeated some too lately.
+    ///
+    /// A leader is slow far more often than a message is lost, and then all other shards ask it again. So the more there are, the longer each
+    /// waits, and together they send it about one packet in a sweep.
+    pub fn pace_repeats<T>(&mut self, due: Vec<T>, cx: &Context) -> Vec<T> {
+        let shards = u64::from(cx.settings.slots.shards());
+        let gap_us =
+            if shards > FEW_SHARDS { (shards * cx.timing.sweep_us).min(cx.timing.election_us) } else { 0 };
+        if !due.is_empty() && cx.now_us >= self.repeated_us + gap_us {
+            self.repeated_us = cx.now_us;
+        }
+        if self.repeated_us == cx.now_us { due } else { Vec::new() }
     }
 
     /// Starts the timeout for a reply from a shard's leader.
@@ -422,6 +442,8 @@ impl Directory {
         let suspected =
             self.watched.iter().filter(|&&shard| self.suspected_us(shard, cx).is_some()).count() as u64;
         let least_interval_us = cx.timing.probe_us * suspected.div_ceil(SHARDS_PER_PROBE).max(1);
+        let shared_us = cx.timing.probe_us * u64::from(cx.settings.slots.shards()) / FEW_SHARDS;
+        let least_interval_us = least_interval_us.max(shared_us.min(cx.timing.retry_us));
         for shard in std::mem::take(&mut self.watched) {
             if cx.is_removed(shard) {
                 self.shards[usize::from(shard)].state = State::Trusted;

@@ -25,6 +25,9 @@ const BOOT_US: u64 = 500 * MS;
 /// By then the links are open, and the waits begin to count.
 const WARM_US: u64 = SECOND;
 
+/// The worst hosts of real fleets withheld so much, for 10 to 20 s.
+const STARVED_STEAL: f64 = 0.45;
+
 /// A fleet run.
 #[derive(Clone, Copy, Debug)]
 pub struct Fleet {
@@ -53,6 +56,12 @@ pub enum FleetFault {
     SlowFollower,
     /// One replica of each shard dies, and a third of the leaders among them. Their connections stay open.
     LostZone,
+    /// The same, and the hosts withhold nearly half of the busiest shard's two other machines.
+    LostZoneAndStarvedShard,
+    /// The busiest leader is killed, and starts again half way to the end.
+    KilledLeader,
+    /// It is paused until then.
+    PausedLeader,
     /// One leader after another is told to give way, five a second.
     Transfers,
 }
@@ -66,6 +75,12 @@ pub struct FleetReport {
     pub cross_shard: Waits,
     /// Those among these whose train is on the busiest shard.
     pub busiest: Waits,
+    /// The bookings that have no key on the busiest shard, and those that have.
+    pub bystanders: Waits,
+    /// See [`Self::bystanders`].
+    pub affected: Waits,
+    /// All bookings, for each tenth of a second.
+    pub timeline: Vec<Waits>,
     /// The packets a second between nodes at the busiest shard's busiest machine, and the medians of the other shards' busiest and
     /// second busiest.
     pub packet_rates: [u64; 3],
@@ -87,22 +102,38 @@ pub struct Waits(Vec<u64>);
 
 impl FleetFault {
     /// Each with its name on the command line.
-    pub const NAMED: [(&str, Self); 4] = [
+    pub const NAMED: [(&str, Self); 7] = [
         ("slow-leader", Self::SlowLeader),
         ("slow-follower", Self::SlowFollower),
         ("lost-zone", Self::LostZone),
+        ("lost-zone-and-starved-shard", Self::LostZoneAndStarvedShard),
+        ("killed-leader", Self::KilledLeader),
+        ("paused-leader", Self::PausedLeader),
         ("transfers", Self::Transfers),
     ];
 
     fn inject(self, span_us: Range<u64>, riders: &mut Riders, world: &mut World) -> Result<(), Violation> {
         let shards = world.settings.slots.shards();
+        let busiest = world.leader(0).unwrap_or(NodeId { shard: 0, replica: 0 });
+        let half_way_us = span_us.start.midpoint(span_us.end);
         match self {
             Self::SlowLeader | Self::SlowFollower => {
-                let leader = world.leader(0).map_or(0, |leader| leader.replica);
-                let node = NodeId { shard: 0, replica: (leader + u8::from(self == Self::SlowFollower)) % 3 };
+                let replica = (busiest.replica + u8::from(self == Self::SlowFollower)) % 3;
+                let node = NodeId { replica, ..busiest };
                 world.noise.iter_mut().for_each(|noise| noise.machine(node).slowdown = 10);
             }
-            Self::LostZone => {
+            Self::KilledLeader => {
+                world.kill(busiest, 0);
+                world.nodes().for_each(|node| world.hint_lost(node, busiest, 10 * MS));
+                riders.on_crash(busiest, world);
+                riders.run_until(half_way_us, world)?;
+                world.start(busiest);
+            }
+            Self::PausedLeader => world.pause(busiest, half_way_us - span_us.start),
+            Self::LostZone | Self::LostZoneAndStarvedShard => {
+                for node in world.replicas_of(0).filter(|_| self == Self::LostZoneAndStarvedShard) {
+                    world.noise.iter_mut().for_each(|noise| noise.machine(node).least_steal = STARVED_STEAL);
+                }
                 for node in (0..shards).map(|shard| NodeId { shard, replica: (shard % 3) as u8 }) {
                     world.crash(node, 0);
                     riders.on_crash(node, world);
@@ -149,6 +180,13 @@ impl Fleet {
             all: Waits::of(bookings()),
             cross_shard: Waits::of(bookings().filter(|booking| booking.shards[0] != booking.shards[1])),
             busiest: Waits::of(bookings().filter(|booking| booking.shards[0] == 0 && booking.shards[1] != 0)),
+            bystanders: Waits::of(bookings().filter(|booking| !booking.shards.contains(&0))),
+            affected: Waits::of(bookings().filter(|booking| booking.shards.contains(&0))),
+            timeline: Vec::from_iter(
+                Vec::from_iter(bookings())
+                    .chunk_by(|one, next| one.arrived_us / (100 * MS) == next.arrived_us / (100 * MS))
+                    .map(|tenth| Waits::of(tenth.iter().copied())),
+            ),
             packet_rates,
             commits_again_us: (0..self.shards).map(first_commit_us).max().unwrap_or(0),
             refusals: riders.refusals,
@@ -208,6 +246,11 @@ impl Waits {
         Self(waits_us)
     }
 
+    /// The share that is over the job's bound of 50 ms.
+    pub fn slow_share(&self) -> f64 {
+        (self.0.len() - self.0.partition_point(|&us| us <= 50 * MS)) as f64 / self.0.len().max(1) as f64
+    }
+
     /// The wait that so many in a thousand stay within.
     pub fn us(&self, per_mille: usize) -> u64 {
         self.0.get(self.0.len().saturating_sub(1) * per_mille / 1_000).copied().unwrap_or(0)
@@ -217,13 +260,21 @@ impl Waits {
 impl fmt::Display for FleetReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { all, cross_shard, .. } = self;
-        let times_us = [all.us(500), all.us(990), cross_shard.us(990), all.us(999), self.commits_again_us];
-        for (name, us) in ["p50", "p99", "cross", "p99.9", "again"].into_iter().zip(times_us) {
+        for (name, us) in [
+            ("p50", all.us(500)),
+            ("p99", all.us(990)),
+            ("cross", cross_shard.us(990)),
+            ("p99.9", all.us(999)),
+            ("again", self.commits_again_us),
+            ("bystanders", self.bystanders.us(990)),
+            ("affected", self.affected.us(990)),
+        ] {
             match us {
                 u64::MAX => write!(f, "{name}=never ")?,
                 us => write!(f, "{name}={:.1} ", us as f64 / 1e3)?,
             }
         }
+        write!(f, "slow={:.2}% ", 100.0 * all.slow_share())?;
         write!(f, "restarts={:.2}% packets={:.2} ", 100.0 * self.began_again, self.packets)?;
         let ([busiest, leader, follower], hot_ms) = (self.packet_rates, self.busiest.us(500) as f64 / 1e3);
         write!(f, "cross50={:.1} hot50={hot_ms:.1} ", cross_shard.us(500) as f64 / 1e3)?;

@@ -57,6 +57,8 @@ enum Timer {
     /// A booking's request reaches its node.
     Request(usize, NodeId),
     CheckLeader(ShardId),
+    /// What a former leader has not answered by now is sent again.
+    Leave(NodeId),
     ChangeFare(ShardId),
 }
 
@@ -129,6 +131,8 @@ impl Riders {
                 self.find_leader(shard, world);
                 self.timers.add(world.now_us() + CHECK_US, timer);
             }
+            Timer::Leave(node) if self.linked.contains(&node) => {}
+            Timer::Leave(node) => self.on_crash(node, world),
             Timer::ChangeFare(shard) => {
                 let key = self.key("fare", usize::from(shard) * TRAINS_PER_SHARD, 0);
                 let fare = Op::Set((20 + self.rng.up_to(180)).to_string().into());
@@ -154,7 +158,11 @@ impl Riders {
     }
 
     fn find_leader(&mut self, shard: ShardId, world: &World) {
-        world.leader(shard).inspect(|&leader| self.linked[usize::from(shard)] = leader);
+        let Some(leader) = world.leader(shard) else { return };
+        let former = std::mem::replace(&mut self.linked[usize::from(shard)], leader);
+        if former != leader {
+            self.timers.add(world.now_us() + CHECK_US, Timer::Leave(former));
+        }
     }
 
     fn arrive(&mut self, world: &mut World) {

@@ -61,6 +61,8 @@ pub(crate) struct NoisyMachine {
     rng: Rng,
     usual_steal: f64,
     steal: f64,
+    /// Its host withholds at least this share.
+    pub least_steal: f64,
     spell_ends_us: u64,
     stall_us: std::ops::Range<u64>,
     next_disk_stall_us: u64,
@@ -86,6 +88,7 @@ impl NoisyMachine {
                 self.spell_ends_us += self.host.exponential(SPELL_US);
                 self.steal = MOST_STEAL.min(2.0 * self.usual_steal * self.host.fraction());
             }
+            self.steal = self.steal.max(self.least_steal);
             let start_us =
                 self.stall_us.end + self.host.exponential((1e6 / (5.0 + 50.0 * self.steal)) as u64);
             let length_us = LONGEST_STALL_US.min((1e3 / self.host.fraction().powf(0.4)) as u64);
@@ -147,6 +150,7 @@ impl Noise {
             rng: Rng::new(rng.any()),
             usual_steal: rng.exponential(hosts.steal_percent * 100) as f64 / 1e4,
             steal: 0.0,
+            least_steal: 0.0,
             spell_ends_us: 0,
             stall_us: 0..0,
             next_disk_stall_us: rng.exponential(DISK_STALL_EVERY_US),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use skein_data::Level;
-use skein_protocol::{PacketBudget, Settings, Ticket};
+use skein_protocol::{NodeId, PacketBudget, Settings, Ticket};
 use skein_sim::world::{Conditions, Topic};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
@@ -177,17 +177,55 @@ fn a_leader_at_whose_keys_others_wait_gets_its_votes_directly() -> TestResult {
 #[test]
 fn followers_at_another_site_carry_nothing() -> TestResult {
     let mut stage = Stage::new(URGENT, TWO_SHARDS)?;
-    for follower in stage.cluster.world.nodes().filter(|node| node.replica > 0) {
-        stage.cluster.world.lengthen(
-            follower,
-            skein_protocol::NodeId { replica: 0, ..follower },
-            8 * DELAY_US,
-        );
+    for from in stage.cluster.world.nodes() {
+        for replica in (0..3).filter(|&replica| replica != from.replica) {
+            stage.cluster.world.lengthen(from, NodeId { replica, ..from }, 4 * DELAY_US);
+        }
+    }
+    // A leader finds out how far its followers are after each election.
+    for shard in 0..3 {
+        stage.cluster.world.transfer_leadership(NodeId { shard, replica: 0 });
     }
     stage.run(120)?;
     stage.cluster.lines.clear();
     stage.run(10)?;
     ensure(!stage.has_parcels(), ())
+}
+
+/// `s0b` stops, and `s0a` gets everything 70 delays late, as behind a queue. Returns whether each of the two is still given parcels.
+fn carriers_of_a_late_leader(steal_permille: u16) -> TestResult<[bool; 2]> {
+    let mut settings = Settings { packet_budget: Some(URGENT), ..settings(3) };
+    settings.timing = settings.timing.avoiding_slow_leaders();
+    let mut stage = Stage::with(settings, TWO_SHARDS)?;
+    let (leader, followers) = (node("s0a")?, [node("s0b")?, node("s0c")?]);
+    stage.cluster.world.pause(followers[0], 10_000_000);
+    for from in stage.cluster.world.nodes().filter(|&from| from != leader) {
+        stage.cluster.world.lengthen(from, leader, 70 * DELAY_US);
+    }
+    stage.cluster.world.report_steal(followers[1], steal_permille);
+    stage.run(120)?;
+    stage.cluster.lines.clear();
+    stage.run(10)?;
+    let is_given = |follower| {
+        stage.cluster.lines.iter().any(|line| line.node == follower && line.topic == Topic::Message("parcel"))
+    };
+    Ok(followers.map(is_given))
+}
+
+#[test]
+fn a_leader_that_gets_all_acks_late_keeps_its_only_carrier_unless_that_is_the_slow_one() -> TestResult {
+    let found = [carriers_of_a_late_leader(0)?, carriers_of_a_late_leader(500)?];
+    ensure(found == [[false, true], [false, false]], found)
+}
+
+#[test]
+fn followers_that_stop_together_are_left_too() -> TestResult {
+    let mut stage = Stage::new(URGENT, TWO_SHARDS)?;
+    for follower in [node("s0b")?, node("s0c")?] {
+        stage.cluster.world.pause(follower, 400 * DELAY_US);
+    }
+    stage.run(16)?;
+    ensure(stage.has_marked("CarrierShunned"), ())
 }
 
 /// The simulator's own check of genuineness is the judge.

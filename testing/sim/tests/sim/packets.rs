@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use skein_sim::world::Conditions;
+use skein_protocol::NodeId;
+use skein_sim::world::{Conditions, Device, Topic, World};
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -121,4 +122,36 @@ fn requests_that_overlap_share_rounds_and_a_single_client_gets_no_rest() -> Test
     // A round takes four delays, and a rest six.
     let (overlapping, single) = (steady_writes(4 * DELAY_US - DELAY_US / 100)?, steady_writes(5 * DELAY_US)?);
     ensure(overlapping.0 <= 75 && single.1 == 4 * DELAY_US, (overlapping, single))
+}
+
+/// `s0a` begins 40 transactions with shard 1. Returns how many packets with this kind of message it sends `s1a` in the next 450 delays.
+fn packets_among_many_shards(kind: &'static str, trouble: impl Fn(&mut World, NodeId)) -> TestResult<usize> {
+    let (mut cluster, leader) = (TestCluster::new(settings(48))?, node("s1a")?);
+    trouble(&mut cluster.world, leader);
+    for n in 0..40 {
+        cluster.ask("s0a", &format!("set k{n}x0 a, set k{n}x1 a"))?;
+        cluster.run(DELAY_US)?;
+    }
+    cluster.lines.clear();
+    cluster.run(450 * DELAY_US)?;
+    let heard = cluster.lines.iter().filter(|line| line.node == leader && line.text.starts_with("from s0a"));
+    let times = heard.filter(|line| line.topic == Topic::Message(kind)).map(|line| line.at_us);
+    Ok(BTreeSet::from_iter(times).len())
+}
+
+#[test]
+fn among_many_shards_each_seldom_asks_a_slow_leader_again() -> TestResult {
+    let stall = |world: &mut World, leader| {
+        (0..3).for_each(|replica| world.stall(NodeId { replica, ..leader }, Device::Log, 600 * DELAY_US))
+    };
+    let packets = [packets_among_many_shards("status", stall)?, packets_among_many_shards("part", stall)?];
+    ensure(packets.iter().all(|count| (1..=4).contains(count)), packets)
+}
+
+#[test]
+fn and_seldom_probes_a_silent_one() -> TestResult {
+    let silence =
+        |world: &mut World, leader| world.hold(leader, NodeId { shard: 0, replica: 0 }, 600 * DELAY_US);
+    let packets = packets_among_many_shards("complaint", silence)?;
+    ensure((1..=10).contains(&packets), packets)
 }

@@ -9,11 +9,6 @@ use crate::group::{Group, Phase};
 use crate::{Evidence, Index, NodeId, QuorumAck};
 
 impl Leader {
-    /// How far its rounds have come.
-    pub fn rounds(&self) -> Rounds {
-        Rounds { sent: self.round, acked: self.replicas.map(|replica| replica.round) }
-    }
-
     /// Arranges for `listeners` to learn when a majority holds `needed`, which must have been reserved before.
     pub fn promise_summary(&mut self, needed: QuorumAck, listeners: &[NodeId]) {
         if needed.index > self.sent {
@@ -35,6 +30,17 @@ impl Leader {
 }
 
 impl Group {
+    /// If it leads, how far its rounds have come.
+    pub fn rounds(&self, cx: &Context) -> Option<Rounds> {
+        let Phase::Leader(leader) = &self.phase else { return None };
+        let own = self.leadership.report(&self.condition(cx), cx).1;
+        let is_ailing = std::array::from_fn(|at| {
+            let peer = NodeId { replica: at as u8, ..cx.me };
+            !leader.is_alive(peer, cx) || leader.progress(peer).speed.save_us / 2 > own.save_us
+        });
+        Some(Rounds { sent: leader.round, acked: leader.replicas.map(|replica| replica.round), is_ailing })
+    }
+
     /// Whether its last round was busy, and so the next is likely to be.
     pub fn is_busy(&self) -> bool {
         matches!(&self.phase, Phase::Leader(leader) if leader.busy)
