@@ -294,6 +294,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [One budget for clients' memory](client-memory.md)
 - [Who gets in](who-gets-in.md)
 - [Changing users and keys while nodes run](reloading.md)
+- [Rights by key, channel and database](rights-by-key.md)
 - [TLS on threads that have no runtime](tls.md)
 - [Seeing what a cluster does](seeing-it.md)
 - [Ready, alive, and on time](readiness.md)

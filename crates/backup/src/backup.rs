@@ -82,6 +82,17 @@ fn reason_for_base(error: &anyhow::Error) -> Option<String> {
 impl Backup {
     /// Finds the cluster.
     pub async fn new(cluster: &RemoteCluster, place: Place, progress: Progress) -> Result<Self> {
+        let mut cluster = cluster.clone();
+        cluster.credentials.iter_mut().for_each(|credentials| credentials.needs_all_keys = true);
+        Self::of_readable_keys(&cluster, place, progress).await
+    }
+
+    /// The same for an export. With a restricted user it has only that user's keys, and so must never be restored.
+    pub(crate) async fn of_readable_keys(
+        cluster: &RemoteCluster,
+        place: Place,
+        progress: Progress,
+    ) -> Result<Self> {
         let seeds = cluster.config.nodes().map(|(_, node)| &node.http);
         let source = Source::of(cluster.config.cluster.0, seeds, cluster.credentials.clone()).await?;
         Ok(Self {

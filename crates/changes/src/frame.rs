@@ -5,7 +5,7 @@
 //! ```
 
 use serde::{Deserialize, Serialize};
-use skein_data::Change;
+use skein_data::{Acl, Change};
 use skein_format::{Edge, Index, Stretch, encode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -76,6 +76,20 @@ impl Frame {
         *bytes = rest;
         Some(Self { stretch: head.stretch, changes })
     }
+}
+
+/// These frames with only what a restricted user may read. They end before a damaged one, as a reader would.
+pub fn restrict(mut frames: &[u8], acl: &Acl) -> Vec<u8> {
+    let mut restricted = Vec::new();
+    while let Some(Frame { stretch, changes }) = Frame::take(&mut frames) {
+        let mut body = Vec::new();
+        for (mut change, _) in changes {
+            change.restrict_to(acl);
+            encode(&change, &mut body);
+        }
+        restricted.extend([Head::encode(stretch, &body), body].concat());
+    }
+    restricted
 }
 
 /// Which of a shard's changes a reader lacks: those that are beyond both bounds. It means the same to every replica.

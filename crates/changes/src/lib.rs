@@ -19,12 +19,15 @@ use skein_data::ShardId;
 pub use skein_format::{Edge, OriginTag, Stretch};
 
 pub use self::cursor::{BadCursor, Cursor};
-pub use self::frame::{Frame, Head, Want};
+pub use self::frame::{Frame, Head, Want, restrict};
 pub use self::lineage::Lineage;
 pub use self::merge::{Commit, Merge, NewOrigin, Reach, Sign};
 
 /// A replica's answer ends with the frame that takes it to this size.
 pub const ENOUGH_BYTES: u64 = 1 << 20;
+
+/// A request with this header takes what a restricted user may read. Without it such a user is refused, so no backup can lack keys.
+pub const ACCEPTS_PART: &str = "skein-accepts-part";
 
 /// The name of a reader that was given none.
 pub const UNNAMED: &str = "unnamed";

@@ -38,6 +38,7 @@ pub struct Client {
     retry_timeout: Duration,
     has_witnesses: bool,
     database: Database,
+    token_prefix: Arc<str>,
 }
 
 #[derive(Debug)]
@@ -86,6 +87,7 @@ impl Client {
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
             has_witnesses: true,
             database: Database::ZERO,
+            token_prefix: Arc::default(),
         }
     }
 
@@ -105,6 +107,12 @@ impl Client {
     #[must_use]
     pub fn with_database(&self, database: Database) -> Self {
         Self { database, ..self.clone() }
+    }
+
+    /// A handle on the same connections whose own tokens begin with `prefix`. A restricted user's tokens must match its keys' patterns.
+    #[must_use]
+    pub fn with_token_prefix(&self, prefix: &str) -> Self {
+        Self { token_prefix: prefix.into(), ..self.clone() }
     }
 
     /// The cluster's map.
@@ -160,6 +168,7 @@ impl Client {
     pub async fn commit(&self, transaction: &Transaction) -> Result<Outcome, Error> {
         let (mut name, tag) = (Vec::with_capacity(64), transaction.key_slots.tag());
         let number = self.shared.tokens_made.fetch_add(1, Ordering::Relaxed);
+        name.extend_from_slice(self.token_prefix.as_bytes());
         write!(name, "{{{tag}}}{:x}-{number:x}", self.shared.name).expect("a Vec takes any write");
         self.commit_as(transaction, &Token::new(name)).await
     }

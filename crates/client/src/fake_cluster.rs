@@ -273,8 +273,8 @@ impl NodeInfo for Node {
         vec![("skein_wants_witnesses", u8::from(has_witnesses).to_string())]
     }
 
-    fn authenticate(&self, _: &[u8], _: &[u8]) -> Option<Rights> {
-        Some(Rights::ReadOnly)
+    fn authenticate(&self, _: &[u8], _: &[u8]) -> Option<skein_data::Permissions> {
+        Some(Rights::ReadOnly.into())
     }
 
     fn http_address(&self) -> String {

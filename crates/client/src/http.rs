@@ -18,6 +18,7 @@ use crate::connection::connect;
 pub struct HttpConnection {
     address: String,
     authorization: Option<String>,
+    accepts_part: bool,
     content_type: &'static str,
     sender: SendRequest<Full<Bytes>>,
 }
@@ -34,6 +35,7 @@ impl HttpConnection {
         Ok(Self {
             address: address.to_owned(),
             authorization: credentials.map(basic),
+            accepts_part: credentials.is_some_and(|it| !it.needs_all_keys),
             content_type: "application/octet-stream",
             sender,
         })
@@ -67,6 +69,9 @@ impl HttpConnection {
             .header(header::CONTENT_TYPE, self.content_type);
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
+        }
+        if self.accepts_part {
+            request = request.header(skein_changes::ACCEPTS_PART, "yes");
         }
         let request = request.body(Full::new(body)).map_err(io::Error::other)?;
         self.sender.ready().await.map_err(io::Error::other)?;

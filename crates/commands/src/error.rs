@@ -64,6 +64,13 @@ pub(crate) enum Error {
     )]
     NoPermission { command: &'static str, needed: Rights },
     #[error(
+        "NOPERM this user has no permissions to run the '{0}' command; that takes a user without restrictions"
+    )]
+    Restricted(&'static str),
+    /// With its name, which only `ACL DRYRUN` tells.
+    #[error("NOPERM No permissions to access a {0}")]
+    Denied(Denied, String),
+    #[error(
         "ERR this needs level {needed}, and the cluster is at level {active}; once all its nodes run this version, \
          run `skein upgrade --finalize`"
     )]
@@ -183,6 +190,17 @@ pub(crate) enum Error {
         "ERR Can't execute '{0}': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context"
     )]
     Subscribed(&'static str),
+}
+
+/// What a restricted user has been denied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Denied {
+    #[error("key")]
+    Key,
+    #[error("channel")]
+    Channel,
+    #[error("database")]
+    Database,
 }
 
 /// Input after which requests and replies can no longer be matched, so that the connection must end.

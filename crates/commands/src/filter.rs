@@ -1,12 +1,16 @@
 //! The `MATCH` and `TYPE` of a scan. They are applied as the reply is written, so no shard knows of them.
 
-use skein_data::{Blob, Glob, ValueType, slot_of};
+use std::sync::Arc;
+
+use skein_data::{Acl, Blob, Glob, ValueType, slot_of};
 
 /// The `MATCH` and `TYPE` options of a scan.
 #[derive(Default)]
 pub(crate) struct Filter {
     pub pattern: Option<Blob>,
     pub kind: Option<Blob>,
+    /// Only what this lets its user read passes.
+    pub acl: Option<Arc<Acl>>,
 }
 
 impl Filter {
@@ -16,6 +20,7 @@ impl Filter {
         move |name, kind| {
             self.kind.as_ref().is_none_or(|wanted| wanted.eq_ignore_ascii_case(kind_name(kind).as_bytes()))
                 && glob.as_ref().is_none_or(|glob| glob.matches(name))
+                && self.acl.as_ref().is_none_or(|acl| acl.allows(name, false))
         }
     }
 

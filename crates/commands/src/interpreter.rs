@@ -22,7 +22,8 @@ use crate::resp::{Protocol, RawCommand, Writer};
 use crate::selection::{self, Selection};
 use crate::subscribers::Kind;
 use crate::survey::SessionRow;
-use crate::table::{self, Action, Command, Control, Local, Scope, Uses};
+use crate::table::{self, Action, Command, Control, Local, Scope, Uses, permitted};
+use crate::user_load::{Count, Meter};
 use crate::{Args, NodeInfo, procedure};
 
 /// A reply that is already encoded in RESP.
@@ -157,12 +158,12 @@ impl Interpreter {
     }
 
     pub fn row(&self) -> SessionRow {
-        let Client { id, name, credential, library, protocol, .. } = &self.client;
+        let Client { id, name, library, protocol, .. } = &self.client;
         SessionRow {
             id: *id,
             name: name.clone(),
             database: self.database(),
-            user: credential.as_ref().map_or("default", |it| &it.user).into(),
+            user: self.client.user().into(),
             library: library.as_deref().cloned().unwrap_or_default(),
             protocol: *protocol as u8,
             queued: self.block.as_ref().map(Block::len),
@@ -297,9 +298,10 @@ impl Interpreter {
             (None, _) if is(name, "POST") || is(name, "Host:") => return Some(self.untagged(Work::Drop)),
             (_, Some(error)) => Err(error),
             (None, None) => Err(Error::unknown_command(name, args)),
-            (Some(command), None) => {
-                self.admit(command, args, node).and_then(|()| self.run(command, args, node))
-            }
+            (Some(command), None) => self
+                .admit(command, args, node)
+                .and_then(|()| self.run(command, args, node))
+                .and_then(|work| self.confine(work)),
         };
         if command.is_some_and(|command| command.name == "select") {
             match (&outcome, &self.block) {
@@ -328,6 +330,19 @@ impl Interpreter {
             }
         }
         Some(Unit { work, tag: self.tag.take(), protocol: self.client.protocol })
+    }
+
+    /// Every transaction of the client passes here.
+    #[inline]
+    fn confine(&self, mut work: Option<Work>) -> Result<Option<Work>, Error> {
+        if let (Some(acl), Some(Work::Run(plan, format))) = (self.client.login.acl(), &mut work) {
+            permitted::confine(acl, plan, format)?;
+        }
+        Ok(work)
+    }
+
+    pub fn meter(&self) -> &Meter {
+        &self.client.meter
     }
 
     /// The final unit of a connection after a protocol error.
@@ -360,6 +375,7 @@ impl Interpreter {
             unless_unknown(selection::check_level(database, node.level()), node)?;
         }
         command.check_arity(args.len() + 1)?;
+        self.client.login.acl().map_or(Ok(()), |acl| permitted::check_words(acl, command, args))?;
         if self.only_listens()
             && command.name != "ping"
             && !matches!(
@@ -414,7 +430,7 @@ impl Interpreter {
             }
             Action::Script(call) => {
                 let mut plan = Plan::boxed(self.unit_database());
-                let shape = scripts::plan(&mut plan, call.parse(args, self.client.login.rights(), node)?)?;
+                let shape = scripts::plan(&mut plan, call.parse(args, self.client.login.role(), node)?)?;
                 Work::Run(plan, ReplyFormat::Command(shape))
             }
             Action::Subscribe(kind) => {
@@ -470,7 +486,7 @@ impl Interpreter {
         let block = self.block.as_mut().expect("a block is open");
         match command.action {
             Action::Script(call) => {
-                block.queue_script(call.parse(args, self.client.login.rights(), node), args)
+                block.queue_script(call.parse(args, self.client.login.role(), node), args)
             }
             Action::Local(local) => block.queue_local(command.name, args, || {
                 answer(local, &mut self.client, args, node, &mut self.written_bytes)
@@ -605,6 +621,8 @@ impl Interpreter {
     /// Answers an invalid command, and makes the block or the `EXEC` that depends on it fail.
     fn fail(&mut self, command: Option<&Command>, error: Error) -> Option<Work> {
         self.client.channel_list = None;
+        let is_denial = matches!(error, Error::Denied(..) | Error::NoPermission { .. });
+        self.client.meter.add(Count::Denials, is_denial.into());
         let action = command.map(|command| command.action);
         let needs_block = command.is_some_and(|command| command.scope == Scope::InBlock);
         self.lacks_multi |= needs_block && self.block.is_none() && !self.awaits_login();
@@ -632,6 +650,9 @@ impl Interpreter {
                     Work::Reply(encode_error(error))
                 }
                 (Some(Action::Control(Control::Watch)), _) => Work::FailWatch(error),
+                (Some(Action::Control(Control::Exec)), Error::Denied(..)) => {
+                    Work::Unwatch(encode_error(&error))
+                }
                 _ => Work::Reply(encode_error(&error)),
             },
         })

@@ -21,7 +21,7 @@ pub(crate) struct KeyScan {
     goal: Goal,
     /// The request for the current page.
     walk: Walk,
-    filter: Filter,
+    pub filter: Filter,
     found: Vec<Blob>,
     found_bytes: usize,
 }
@@ -30,6 +30,8 @@ enum Goal {
     /// One page, and the cursor for the next.
     Page,
     All,
+    /// The number of those that pass the filter.
+    Count(usize),
     Random(Box<Draw>),
 }
 
@@ -40,6 +42,10 @@ impl KeyScan {
 
     pub fn all(walk: Walk, filter: Filter) -> Self {
         Self { goal: Goal::All, ..Self::page(walk, filter) }
+    }
+
+    pub fn count(walk: Walk, filter: Filter) -> Self {
+        Self { goal: Goal::Count(0), ..Self::page(walk, filter) }
     }
 
     pub fn random(walk: Walk) -> Self {
@@ -67,6 +73,10 @@ impl KeyScan {
         match &mut self.goal {
             Goal::Page => false,
             Goal::All => self.walk.cursor < self.walk.end && self.found_bytes <= MAX_OUTPUT_BYTES,
+            Goal::Count(count) => {
+                (*count, self.found_bytes) = (*count + std::mem::take(&mut self.found).len(), 0);
+                self.walk.cursor < self.walk.end
+            }
             Goal::Random(draw) => {
                 draw.next_walk(&self.walk, &mut self.found).map(|next| self.walk = next).is_some()
             }
@@ -78,6 +88,7 @@ impl KeyScan {
         let Self { walk, found, .. } = self;
         match &self.goal {
             Goal::Random(draw) => return if let Some(key) = &draw.key { out.bulk(key) } else { out.null() },
+            Goal::Count(count) => return out.integer(*count),
             Goal::All if self.found_bytes > MAX_OUTPUT_BYTES => return out.error(&Error::TooManyKeys),
             Goal::All => {}
             Goal::Page => {

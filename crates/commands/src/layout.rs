@@ -62,7 +62,7 @@ macro_rules! forms {
                     Self::NamedRequirement(name) => Shape::NamedRequirement(name.clone()),
                     Self::Fields(columns) => Shape::Fields(*columns),
                     Self::Scan(kind, words) => {
-                        Shape::Scan(*kind, Filter { pattern: words[0].clone(), kind: words[1].clone() }.into())
+                        Shape::Scan(*kind, Filter { pattern: words[0].clone(), kind: words[1].clone(), acl: None }.into())
                     }
                     Self::Written(reply) => Shape::Written(reply.clone()),
                     Self::Counts(names) => Shape::Counts(names.clone()),

@@ -4,7 +4,7 @@
 //! them and hands back their answers; bytes come out again. On the way a command passes through:
 //!
 //! 1. `resp`, which finds it in the stream;
-//! 2. `table`, which knows its name, arity, keys and rights, and `login`, which knows who is asking;
+//! 2. `table`, which knows its name, arity, keys and rights, `login`, which knows who is asking, and `restriction`, which keeps that user to its keys;
 //! 3. `interpreter`, which tracks `MULTI` blocks and `ASYNC`;
 //! 4. its `family`, which answers it locally or turns it into a `plan`: steps, and the shape of a reply;
 //! 5. `session`, which decides when it may run, and has `reply` format its answer.
@@ -35,6 +35,7 @@ mod procedure;
 mod random_key;
 mod reply;
 mod resp;
+mod restriction;
 mod saved_answer;
 pub mod script;
 mod script_cache;
@@ -46,12 +47,14 @@ mod stream_reply;
 mod subscribers;
 mod survey;
 mod table;
+mod user_load;
 
 pub use node::{Member, NodeInfo};
 pub use session::{Patience, Request, RequestId, Session, SlowScript};
 pub use slow_log::{SLOW_US, SlowLog, SlowRequest};
 pub use subscribers::{Search, Subscribers};
 pub use survey::{ClientAction, ClientFilter, ClientRow, Figures, KeyCount, SessionRow, Survey};
+pub use user_load::{USER_COUNTS, UserLoads};
 
 /// A command's arguments, borrowed from the input. The name is not among them.
 type Args<'a> = &'a [&'a [u8]];

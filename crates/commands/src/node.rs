@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use skein_data::{Key, Level, Record, Rights, ShardId, SlotMap};
+use skein_data::{Key, Level, Permissions, Record, ShardId, SlotMap};
 
 use crate::hot_keys::HotKeys;
 use crate::script_cache::ScriptCache;
@@ -87,7 +87,15 @@ pub trait NodeInfo: ScriptHost {
     /// A shard's nodes, with the one believed to lead first. One that is leaving, or has left, has none.
     fn members(&self, shard: ShardId) -> Vec<Member>;
     /// What the user with this password may do, if there is one. Only a locked session asks.
-    fn authenticate(&self, _user: &[u8], _password: &[u8]) -> Option<Rights> {
+    fn authenticate(&self, _user: &[u8], _password: &[u8]) -> Option<Permissions> {
+        None
+    }
+    /// The same without a password.
+    fn permissions_of(&self, _user: &[u8]) -> Option<Permissions> {
+        None
+    }
+    /// Where it counts its users' work.
+    fn user_loads(&self) -> Option<&crate::UserLoads> {
         None
     }
     /// Each of the node's connections holds a clone of this while its pipeline is [wide](crate::limits::MAX_WINDOW_UNITS).

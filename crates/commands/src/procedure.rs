@@ -9,12 +9,13 @@
 //! - It reads whatever can fail before it writes, because a Lua script may catch its error and go on.
 
 use skein_data::script::{Eval, Recorder};
-use skein_data::{Blob, Database, Level, Op, Output, Step, ValueType};
+use skein_data::{Acl, Blob, Database, Level, Op, Output, Step, ValueType};
 
 use crate::Args;
 use crate::error::Error;
 use crate::plan::{Plan, name};
 use crate::reply::Shape;
+use crate::restriction::check_steps;
 
 /// Checks a procedure's arguments. The arity has been checked.
 pub(crate) type ProcedureParser = for<'a> fn(Args<'a>) -> Result<Procedure<'a>, Error>;
@@ -62,6 +63,8 @@ pub(crate) struct Access<'r, 'a> {
     pub database: Database,
     /// The active level.
     pub level: Level,
+    /// `None` unless its user is restricted.
+    pub acl: Option<&'r Acl>,
 }
 
 impl<'a> Access<'_, 'a> {
@@ -105,6 +108,7 @@ impl<'a> Access<'_, 'a> {
 
     fn step(&self, key: &[u8], op: Op) -> Result<Step, Error> {
         let step = Step { position: self.position, key: self.database.key(name(key)?), op };
+        self.acl.map_or(Ok(()), |acl| check_steps(acl, std::slice::from_ref(&step)))?;
         let fits = self.recorder.has_room(std::slice::from_ref(&step));
         if fits { Ok(step) } else { Err(Error::TransactionTooLarge) }
     }

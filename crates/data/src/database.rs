@@ -80,7 +80,7 @@ impl fmt::Display for Database {
 }
 
 /// A set of databases.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Databases(u16);
 
 impl Databases {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Level, Rights};
+use crate::{Blob, Level, Permissions, Rights};
 
 /// A call of a script. It stands among a client's steps until it has been run, and is never logged.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub struct Eval {
     /// Seeds its random numbers and picks. It is drawn once for the request, so every run on every node draws the same.
     pub seed: u64,
     /// What its user may do.
-    pub rights: Rights,
+    pub rights: Permissions,
     /// It may not write, whatever its user may.
     pub is_read_only: bool,
     /// It was merged with other requests of a pipeline.
@@ -33,7 +33,7 @@ pub struct Eval {
 }
 
 impl Eval {
-    /// A call of the procedure `command`. Its user's rights have been checked.
+    /// A call of the procedure `command`. Its user's role has been checked.
     pub fn procedure(command: &str, words: Vec<Blob>, writes: bool) -> Self {
         Self {
             sha1: [0; 20],
@@ -41,7 +41,7 @@ impl Eval {
             words,
             keys: 0,
             seed: 0,
-            rights: Rights::ReadWrite,
+            rights: Rights::ReadWrite.into(),
             is_read_only: !writes,
             is_merged: false,
             has_written: true,
@@ -61,7 +61,10 @@ impl Eval {
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
+        let patterns = self.rights.acl.iter().flat_map(|acl| [&acl.keys, &acl.read_keys, &acl.channels]);
+        let pattern_bytes = patterns.flat_map(|patterns| patterns.iter()).map(|it| it.len()).sum::<usize>();
         self.words.iter().chain(&self.source).map(|word| word.len()).sum::<usize>()
+            + pattern_bytes
             + size_of_val(&self.words[..])
     }
 }

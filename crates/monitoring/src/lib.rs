@@ -14,4 +14,6 @@ pub mod warnings;
 pub use hot_keys::{HotKey, SlotLoad};
 pub use imbalance::{Imbalance, Peak};
 pub use latency::LatencyHistogram;
-pub use status::{Follower, NodeStatus, Recent, Release, ShardList, StoreStatus, StuckTransaction};
+pub use status::{
+    Follower, NodeStatus, Recent, Release, ShardList, StoreStatus, StuckTransaction, UserRates,
+};

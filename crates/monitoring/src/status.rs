@@ -153,6 +153,9 @@ pub struct NodeStatus {
     pub leftovers: Vec<Leftovers>,
     /// Its work in the last half second.
     pub recent: Recent,
+    /// Each user's share of that.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub user_rates: UserRates,
     /// The slowest request that it has traced lately.
     pub slowest: Option<crate::traces::Trace>,
     /// Its followers' progress, if it leads.
@@ -226,6 +229,9 @@ impl ShardList {
         }
     }
 }
+
+/// For each busy user, how much each of its counts has risen a second.
+pub type UserRates = BTreeMap<String, BTreeMap<String, u64>>;
 
 /// A node's work over a short time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

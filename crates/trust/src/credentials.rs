@@ -40,6 +40,8 @@ pub struct Credentials {
     connector: TlsConnector,
     revoked: Arc<Revoked>,
     expiry: Option<Expiry>,
+    /// A node is to refuse a restricted user, and not just leave out the keys that it may not read. Only a backup sets this.
+    pub needs_all_keys: bool,
 }
 
 impl Credentials {
@@ -58,6 +60,7 @@ impl Credentials {
             connector: tls::connector(config),
             revoked,
             expiry,
+            needs_all_keys: false,
         })
     }
 

@@ -33,4 +33,6 @@ pub enum Error {
     BadName(String),
     #[error("there is no user `{0}`; keys/users.toml lists them")]
     NoSuchUser(String),
+    #[error("{0}")]
+    BadRestriction(&'static str),
 }

@@ -7,7 +7,7 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
-use skein_data::{Rights, ShardId};
+use skein_data::{Permissions, ShardId};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
@@ -150,9 +150,14 @@ impl Keys {
         self.current().expiry
     }
 
-    /// The user's role, if the password is right.
-    pub fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
+    /// What the user may do, if the password is right.
+    pub fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Permissions> {
         self.current().users.authenticate(user, password)
+    }
+
+    /// The same without a password.
+    pub fn permissions_of(&self, user: &[u8]) -> Option<Permissions> {
+        self.current().users.permissions_of(str::from_utf8(user).ok()?)
     }
 
     /// Runs the server's side of the handshake. Check a peer with [`PeerIdentity::is_held_by`] and [`admit`](Self::admit).

@@ -47,4 +47,4 @@ pub use identity::PeerIdentity;
 pub use key_files::KeyFiles;
 pub use keys::{Keys, Pass, Port};
 pub use tls::{Stream, provider};
-pub use users::PasswordChange;
+pub use users::{PasswordChange, Restrictions};

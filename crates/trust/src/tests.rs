@@ -111,7 +111,9 @@ async fn a_stream_that_is_cut_off_does_not_look_finished() {
 fn only_a_users_latest_password_counts_and_nodes_do_not_hold_it() {
     let cluster = Cluster::new();
     let (old, new) = (cluster.user(Rights::Admin), cluster.user(Rights::ReadOnly));
-    let rights = |user: &Credentials| cluster.keys(0).authenticate(b"ann", user.password().as_bytes());
+    let rights = |user: &Credentials| {
+        cluster.keys(0).authenticate(b"ann", user.password().as_bytes()).map(|it| it.role)
+    };
     assert_eq!((rights(&old), rights(&new)), (None, Some(Rights::ReadOnly)));
     assert!(!fs::read_to_string(cluster.0.users_path()).unwrap().contains(new.password()));
     assert!(!format!("{new:?}").contains(new.password()));

@@ -48,8 +48,9 @@ pub fn run(args: QueryArgs) -> anyhow::Result<()> {
         .flat_map(|shard| shard.nodes.iter().chain(&shard.learners).map(|node| row(shard, node)));
     let uneven = String::from_iter(status.imbalance.advice.iter().map(|advice| format!("{advice}\n")));
     print(&format!(
-        "{}\n{}{}{uneven}{}{}",
+        "{}\n{}{}{}{uneven}{}{}",
         table(HEADINGS, rows),
+        users(&status),
         databases(&status),
         versions(&status),
         warnings(&status),
@@ -99,6 +100,29 @@ fn row(shard: &ShardStatus, node: &NodeReport) -> [String; 13] {
         store,
         note,
     ]
+}
+
+/// The busiest users of a locked cluster, on all nodes together.
+fn users(status: &ClusterStatus) -> String {
+    const SHOWN_USERS: usize = 10;
+    const COUNTS: [&str; 6] =
+        ["transactions", "commands", "script_microseconds", "input_bytes", "output_bytes", "denials"];
+    let mut sums = std::collections::BTreeMap::<_, [u64; 6]>::new();
+    for (user, rates) in status.nodes().flat_map(|node| &node.status).flat_map(|it| &it.user_rates) {
+        let sum = sums.entry(user).or_default();
+        *sum = std::array::from_fn(|at| sum[at] + rates.get(COUNTS[at]).unwrap_or(&0));
+    }
+    let mut sums = Vec::from_iter(sums);
+    sums.sort_by_key(|&(_, sum)| std::cmp::Reverse(sum));
+    let rows = sums.iter().take(SHOWN_USERS).map(
+        |&(user, [requests, commands, script_us, input, output, denials])| {
+            let [requests, commands, denials] = [requests, commands, denials].map(|it| it.to_string());
+            let [input, output] = [input, output].map(|it| ByteSize(it).to_string());
+            [user.clone(), requests, commands, millis(script_us), input, output, denials]
+        },
+    );
+    let headings = ["USER", "REQ/S", "COMMANDS/S", "SCRIPTS/S", "IN/S", "OUT/S", "DENIED/S"];
+    if sums.is_empty() { String::new() } else { table(headings, rows) + "\n" }
 }
 
 fn note(node: &NodeReport) -> String {

@@ -41,7 +41,7 @@ pub(super) fn to_list(args: Args) -> Result<ClientFilter, Error> {
 
 /// An address, or else pairs of options and values.
 pub(super) fn to_kill(asker: &Client, args: Args) -> Result<ClientFilter, Error> {
-    asker.login.permits("client|kill", Some(skein_data::Rights::Admin))?;
+    asker.login.permits_for_all("client|kill", skein_data::Rights::Admin)?;
     let address = |word| str::from_utf8(word).ok()?.parse().ok();
     let mut filter = ClientFilter { tests: Vec::new(), action: Some(ClientAction::Kill { asker: asker.id }) };
     if let [word] = args {
@@ -76,7 +76,7 @@ pub(super) fn to_kill(asker: &Client, args: Args) -> Result<ClientFilter, Error>
 
 /// `id [TIMEOUT | ERROR]`
 pub(super) fn to_unblock(asker: &Client, args: Args) -> Result<ClientFilter, Error> {
-    asker.login.permits("client|unblock", Some(skein_data::Rights::Admin))?;
+    asker.login.permits_for_all("client|unblock", skein_data::Rights::Admin)?;
     let reason = args.get(1).copied().unwrap_or(b"TIMEOUT");
     if !is(reason, "TIMEOUT") && !is(reason, "ERROR") {
         return Err(Error::Invalid("CLIENT UNBLOCK reason should be TIMEOUT or ERROR"));

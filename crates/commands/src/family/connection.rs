@@ -26,6 +26,9 @@ const CLIENT: Subcommands = Subcommands {
 
 fn log_in(client: &mut Client, node: &dyn NodeInfo, user: &[u8], password: &[u8]) -> Result<(), Error> {
     client.credential = client.login.attempt(node, user, password)?.map(Box::new);
+    if let Some((credential, loads)) = client.credential.as_ref().zip(node.user_loads()) {
+        client.meter = loads.meter(&credential.user);
+    }
     // A user who has moved to a new password keeps their subscriptions.
     if let Some((new, all)) = client.credential.as_deref().zip(client.subscriptions.as_mut()) {
         all.credentials

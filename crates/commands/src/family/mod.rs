@@ -1,5 +1,6 @@
 //! What each command does, by family. The table has checked the arity before any of this runs.
 
+pub(crate) mod acl;
 pub(crate) mod algebra;
 pub(crate) mod bits;
 pub(crate) mod blocking;
@@ -37,6 +38,7 @@ use crate::login::{Credential, Login};
 use crate::plan::is;
 use crate::reply::Shape;
 use crate::resp::{Protocol, Writer};
+use crate::user_load::Meter;
 use crate::{Args, NodeInfo};
 
 /// The release of Redis whose replies Skein gives. Clients choose features by it.
@@ -52,6 +54,7 @@ pub(crate) struct Client {
     pub name: String,
     /// `None` until it logs in, and on a node without users.
     pub credential: Option<Box<Credential>>,
+    pub meter: Meter,
     /// Its name and its version.
     pub library: Option<Box<[String; 2]>>,
     /// `None` while it has none.
@@ -69,6 +72,7 @@ impl Client {
             visible_shard: None,
             name: String::new(),
             credential: None,
+            meter: Meter::default(),
             library: None,
             subscriptions: None,
             channel_list: None,
@@ -86,6 +90,10 @@ impl Client {
             self.channel_list = channel_list::ChannelList::begin(&words[1..], node).map(Box::new);
         }
         self.channel_list.as_mut().is_none_or(|list| list.filter(budget_bytes)) && *budget_bytes > 0
+    }
+
+    pub fn user(&self) -> &str {
+        self.credential.as_ref().map_or("default", |it| &it.user)
     }
 
     pub fn reset(&mut self) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use skein_data::{Blob, KeySource, MAX_PATTERN_BYTES, Op, SLOTS, ValueType, Walk, cursor_at};
+use skein_data::{Acl, Blob, KeySource, MAX_PATTERN_BYTES, Op, SLOTS, ValueType, Walk, cursor_at};
 
 use crate::Args;
 use crate::error::Error;
@@ -67,7 +67,7 @@ pub fn scan(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
 }
 
 pub fn keys(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
-    let filter = Filter { pattern: Some(pattern(args[0])?), kind: None };
+    let filter = Filter { pattern: Some(pattern(args[0])?), ..Filter::default() };
     start(plan, KeyScan::all(narrow(plan, &filter, Some(KEYS_PER_PAGE))?.at_one_instant(), filter))
 }
 
@@ -78,6 +78,15 @@ pub fn randomkey(plan: &mut Plan, _: Args) -> Result<Shape, Error> {
 pub fn dbsize(plan: &mut Plan, _: Args) -> Result<Shape, Error> {
     let walk = narrow(plan, &Filter::default(), None)?.at_one_instant();
     plan.push_key(plan.database.all_keys(), Op::Walk(Box::new(walk))).map(|()| Shape::First)
+}
+
+/// Turns the walk of a `DBSIZE` into one that finds names, and counts only the keys that `acl` lets its user read.
+pub(crate) fn count_readable(walk: &mut Walk, acl: &Arc<Acl>) -> Shape {
+    walk.names_wanted = Some(KEYS_PER_PAGE);
+    Shape::Keys(Box::new(KeyScan::count(
+        walk.clone(),
+        Filter { acl: Some(acl.clone()), ..Filter::default() },
+    )))
 }
 
 fn start(plan: &mut Plan, scan: KeyScan) -> Result<Shape, Error> {

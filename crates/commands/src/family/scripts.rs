@@ -34,7 +34,7 @@ pub(crate) struct Call {
 
 impl Call {
     /// Reads `script numkeys [key ...] [arg ...]`.
-    pub fn parse(self, args: Args, rights: Rights, node: &dyn NodeInfo) -> Result<Eval, Error> {
+    pub fn parse(self, args: Args, role: Rights, node: &dyn NodeInfo) -> Result<Eval, Error> {
         let (words, cache) = (&args[2..], node.scripts());
         let keys =
             usize::try_from(integer(args[1])?).or(Err(Error::Invalid("Number of keys can't be negative")))?;
@@ -58,7 +58,7 @@ impl Call {
             words,
             keys,
             seed: draw_seed(),
-            rights,
+            rights: role.into(),
             is_read_only,
             is_merged: false,
             has_written,
@@ -99,7 +99,7 @@ pub fn script(Context { client, node, out, work_bytes }: &mut Context, args: Arg
             if modes.iter().any(|mode| !is(mode, "ASYNC") && !is(mode, "SYNC")) {
                 return Err(Error::Invalid("SCRIPT FLUSH only support SYNC|ASYNC option"));
             }
-            client.login.permits("script|flush", Some(Rights::ReadWrite))?;
+            client.login.permits_for_all("script|flush", Rights::ReadWrite)?;
             cache.clear();
             out.ok();
         }

@@ -4,14 +4,14 @@
 use std::cell::LazyCell;
 
 use skein_data::limits::MAX_VALUE_BYTES;
-use skein_data::{Database, Glob, Level, Rights, ShardId, parse_integer};
+use skein_data::{Acl, Database, Glob, Level, Rights, ShardId, parse_integer};
 
 use super::{Client, Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
 use crate::plan::is;
 use crate::slow_log::{MAX_SLOW_REQUESTS, SLOW_US, SlowLog, SlowRequest};
 use crate::survey::{Figures, KeyCount};
-use crate::{Args, NodeInfo};
+use crate::{Args, NodeInfo, USER_COUNTS, UserLoads};
 
 const CONFIG: Subcommands = Subcommands { parent: "CONFIG", usages: &[("config|get", "<pattern> ...")] };
 
@@ -27,8 +27,18 @@ const MAX_PATTERNS: usize = 256;
 
 type Fields = Vec<(&'static str, String)>;
 
-const SECTIONS: [&str; 9] =
-    ["Server", "Clients", "Memory", "Persistence", "Stats", "Replication", "Cluster", "Skein", "Keyspace"];
+const SECTIONS: [&str; 10] = [
+    "Server",
+    "Clients",
+    "Memory",
+    "Persistence",
+    "Stats",
+    "Replication",
+    "Cluster",
+    "Skein",
+    "Keyspace",
+    "Users",
+];
 
 const DATABASES: [&str; Database::COUNT] = [
     "db0", "db1", "db2", "db3", "db4", "db5", "db6", "db7", "db8", "db9", "db10", "db11", "db12", "db13",
@@ -60,7 +70,12 @@ impl Info {
     pub fn parse(args: Args, client: &Client) -> Self {
         let asked = |name| args.iter().any(|arg| is(arg, name));
         let everything = args.is_empty() || ["all", "default", "everything"].into_iter().any(asked);
-        let sections = SECTIONS.into_iter().filter(|name| everything || asked(name)).collect();
+        let sections = SECTIONS
+            .into_iter()
+            .filter(|&name| {
+                asked(name) || (everything && (name != "Users" || asked("all") || asked("everything")))
+            })
+            .collect();
         Self { sections, is_plain: args.is_empty(), visible_shard: client.visible_shard }
     }
 
@@ -111,12 +126,14 @@ impl Info {
             "Replication" => fields![role: "master", connected_slaves: 0],
             "Cluster" => fields![cluster_enabled: 0],
             "Skein" => about_skein(node),
-            _ => self.keyspace(&figures),
+            "Keyspace" => self.keyspace(&figures),
+            _ => Vec::new(),
         };
         let texts = self.sections.iter().map(|&name| {
-            fields_of(name)
-                .iter()
-                .fold(format!("# {name}\r\n"), |text, (name, value)| text + name + ":" + value + "\r\n")
+            let lines = if name == "Users" { users(node) } else { String::new() };
+            fields_of(name).iter().fold(format!("# {name}\r\n{lines}"), |text, (name, value)| {
+                text + name + ":" + value + "\r\n"
+            })
         });
         texts.collect::<Vec<_>>().join("\r\n")
     }
@@ -136,6 +153,14 @@ impl Info {
         };
         Database::all().zip(DATABASES).filter_map(line).collect()
     }
+}
+
+fn users(node: &dyn NodeInfo) -> String {
+    let line = |(user, counts): (String, [u64; USER_COUNTS.len()])| {
+        let counts = USER_COUNTS.iter().zip(counts).map(|((name, _), count)| format!("{name}={count}"));
+        format!("user_{user}:{}\r\n", Vec::from_iter(counts).join(","))
+    };
+    node.user_loads().map(UserLoads::totals).unwrap_or_default().into_iter().map(line).collect()
 }
 
 fn about_skein(node: &dyn NodeInfo) -> Fields {
@@ -161,7 +186,7 @@ pub fn slowlog(Context { client, node, out, .. }: &mut Context, args: Args) -> R
     match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
         (b"len", []) => _ = out.integer(entries.len()),
         (b"reset", []) => {
-            client.login.permits("slowlog|reset", Some(Rights::Admin))?;
+            client.login.permits_for_all("slowlog|reset", Rights::Admin)?;
             entries.clear();
             out.ok();
         }
@@ -172,6 +197,9 @@ pub fn slowlog(Context { client, node, out, .. }: &mut Context, args: Args) -> R
             let shown = entries.iter().take(count.try_into().unwrap_or(usize::MAX));
             out.array(shown.len());
             for (id, SlowRequest { unix_us, took_us, command, key, address, name }) in shown {
+                // The entry names no database, and its key may have been cut short.
+                let is_open = |acl: &Acl| acl.allows_all(false) && acl.databases.iter().eq(Database::all());
+                let key = key.as_ref().filter(|_| client.login.acl().is_none_or(|acl| is_open(acl)));
                 out.array(6).integer(*id).integer(unix_us / 1_000_000).integer(*took_us);
                 out.array(1 + key.iter().len()).bulk(command.to_ascii_uppercase());
                 key.iter().fold(&mut *out, |out, key| out.bulk(key)).bulk(address).bulk(name);

@@ -14,15 +14,17 @@ use crate::family::connection;
 
 use crate::family::scan::pattern;
 use crate::limits::is_too_long;
-use crate::login::Login;
+use crate::login::check_role;
 use crate::one_clock::OneClock;
 use crate::plan::{Plan, is, name};
 use crate::procedure::{Access, Procedure};
 use crate::reply::Shape;
 use crate::resp::{Protocol, Writer};
+use crate::restriction::{check_database, check_steps};
 use crate::selection::{self, Selection};
 use crate::shares::shown_to_script;
 use crate::subscribers::Kind;
+use crate::table::permitted::check_words;
 use crate::table::{self, Action, Command, Scope};
 
 /// The calls of one script.
@@ -79,6 +81,11 @@ impl Host for Calls<'_, '_> {
                 | Error::FieldsCollide
                 | Error::CollectionFull),
             ) => {
+                self.fatal = Some(error);
+                return Err(Stop);
+            }
+            // So can a procedure that meets a denied key.
+            Err(error @ Error::Denied(..)) if self.recorder.steps() > first_step => {
                 self.fatal = Some(error);
                 return Err(Stop);
             }
@@ -163,6 +170,7 @@ impl<'r, 'a> Calls<'r, 'a> {
                     database: self.selection.database(),
                     position,
                     level: self.eval.level,
+                    acl: self.eval.rights.acl.as_deref(),
                 };
                 shape.write(&[(position, body(&mut data)?)], out);
             }
@@ -172,7 +180,11 @@ impl<'r, 'a> Calls<'r, 'a> {
             }
             (_, _, "keys") => {
                 let (position, database) = (self.position(), self.selection.database());
-                let names = self.patterns.keys(database.key(pattern(args[0])?), position, self.recorder)?;
+                let acl = self.eval.rights.acl.as_deref();
+                acl.map_or(Ok(()), |acl| check_database(acl, database))?;
+                let mut names =
+                    self.patterns.keys(database.key(pattern(args[0])?), position, self.recorder)?;
+                names.retain(|name| acl.is_none_or(|acl| acl.allows(name, false)));
                 let declared = &self.eval.words[..self.eval.keys];
                 let names = shown_to_script(
                     names,
@@ -216,7 +228,8 @@ impl<'r, 'a> Calls<'r, 'a> {
         }
         let wrong_arity = |_| Error::Invalid("Wrong number of args calling Redis command from script");
         command.check_arity(words.len()).map_err(wrong_arity)?;
-        Login::Done(self.eval.rights).permits(command.name, command.needs)?;
+        check_role(self.eval.rights.role, command.name, command.needs)?;
+        self.eval.rights.acl.as_ref().map_or(Ok(()), |acl| check_words(acl, command, args))?;
         Error::unless_active(command.since, self.eval.level)?;
         if command.writes && self.eval.is_read_only {
             Err(Error::Invalid("Write commands are not allowed from read-only scripts."))
@@ -242,6 +255,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             Some(self.eval.seed.wrapping_add(u64::from(self.count).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
         outputs.clear();
         let shape = planner(plan, args)?;
+        self.eval.rights.acl.as_ref().map_or(Ok(()), |acl| check_steps(acl, plan.steps()))?;
         // Its client's node may never see the run that counts, so the name must go to the shard.
         if let Shape::NamedRequirement(name) = &shape {
             Error::unless_active(skein_data::Level::DATABASES, self.eval.level)?;

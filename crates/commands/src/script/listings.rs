@@ -43,7 +43,10 @@ struct Search {
 }
 
 fn only_slot(pattern: &Key) -> Option<u16> {
-    pattern.database.slot().or_else(|| Filter { pattern: Some(pattern.name.clone()), kind: None }.only_slot())
+    pattern
+        .database
+        .slot()
+        .or_else(|| Filter { pattern: Some(pattern.name.clone()), ..Filter::default() }.only_slot())
 }
 
 /// The walk over what `patterns` can match from `cursor` on, if anything.

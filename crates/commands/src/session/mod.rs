@@ -45,6 +45,7 @@ use crate::reply::{ReplyFormat, Shape};
 use crate::resp::{Buffer, Protocol, Reader, Writer};
 use crate::script::Attempt;
 use crate::survey::Survey;
+use crate::user_load::Count;
 
 /// At most this much output is held back to be written together with an awaited answer.
 const HELD_OUTPUT_BYTES: usize = 1 << 10;
@@ -191,6 +192,7 @@ impl Session {
     pub fn receive(&mut self, bytes: &[u8]) {
         if self.phase == Phase::Open {
             self.reader.receive(bytes);
+            self.interpreter.meter().add(Count::InputBytes, bytes.len() as u64);
         }
     }
 
@@ -260,6 +262,7 @@ impl Session {
     /// Notes that the first `count` bytes of the output were written.
     pub fn consume(&mut self, count: usize) {
         self.output.consume(count);
+        self.interpreter.meter().add(Count::OutputBytes, count as u64);
         self.has_answer &= !self.output().is_empty();
     }
 
@@ -419,6 +422,7 @@ impl Session {
 
     /// Takes the answer to a [`Request::Run`], or the reason why it was not and never will be applied.
     pub fn complete(&mut self, id: RequestId, answer: Result<Answer, impl Display>) {
+        self.interpreter.meter().add(Count::Transactions, 1);
         let answer = answer.map_err(|refusal| Error::Refused(refusal.to_string()));
         if let Some(answer) = self.scripts.on_answer(id, answer) {
             self.reply(id, &answer);

@@ -2,7 +2,9 @@
 
 use super::{RequestId, Session};
 use crate::NodeInfo;
+use crate::limits::STEPS_PER_US;
 use crate::survey::{ClientRow, SessionRow};
+use crate::user_load::Count;
 
 impl Session {
     /// Ends a [`Request::Survey`](super::Request::Survey), with the connections that it has found.
@@ -48,8 +50,12 @@ impl Session {
         self.scripts.began_us(id)
     }
 
-    /// How many commands it has read since the last call.
+    /// How many commands it has read since the last call. Its user is charged for those, and for its scripts.
     pub fn take_command_count(&mut self) -> u64 {
+        let meter = self.interpreter.meter();
+        meter.add(Count::Commands, self.interpreter.commands);
+        meter.add(Count::ScriptUs, self.scripts.spent_steps / STEPS_PER_US);
+        self.scripts.spent_steps %= STEPS_PER_US;
         std::mem::take(&mut self.interpreter.commands)
     }
 }

@@ -10,7 +10,7 @@ use super::pace::Pace;
 use super::{Request, RequestId};
 use crate::NodeInfo;
 use crate::error::Error;
-use crate::limits::{AMPLE_BUDGET_BYTES, MAX_SCRIPT_STEPS};
+use crate::limits::{AMPLE_BUDGET_BYTES, MAX_SCRIPT_STEPS, STEPS_PER_US};
 use crate::script::{Execution, Legacy, Next, ScriptHost};
 
 const LARGE_RESULT_BYTES: usize = 32 << 10;
@@ -103,6 +103,8 @@ pub(super) struct Scripts {
     paces: Map<RequestId, Pace>,
     /// The size of the records that they have fetched.
     pub fetched_bytes: usize,
+    /// The work of their runs that has yet to be charged to their user.
+    pub spent_steps: u64,
     /// Kept only if further scripts start at once.
     pub legacy: Legacy,
     /// A member of the last batch was declined.
@@ -191,6 +193,7 @@ impl Scripts {
             });
             self.fetched_bytes += execution.fetched_bytes();
             *budget_bytes -= Eval::work_bytes(steps) as isize;
+            self.spent_steps += steps;
             let Some(next) = next else {
                 self.ready.push_front((id, execution, None));
                 *budget_bytes = (*budget_bytes).min(0);
@@ -236,6 +239,7 @@ impl Scripts {
     pub fn on_slow_run(&mut self, id: RequestId, script: SlowScript) {
         let SlowScript { execution, result, was_brief, ran_away, cpu_us, .. } = script;
         self.pace(id).on_slow_run(cpu_us);
+        self.spent_steps += cpu_us * STEPS_PER_US;
         (self.has_run_long, self.ran_away) = (!was_brief, ran_away);
         assert_eq!(self.slow.take(), Some(id), "each slow run comes back once");
         self.fetched_bytes += execution.fetched_bytes();

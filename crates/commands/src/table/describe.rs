@@ -101,26 +101,34 @@ fn write_keys(command: &Command, args: Args, out: &mut Writer) -> Result<(), Err
     }
     let wrong_arity = Error::Invalid("Invalid number of arguments specified for command");
     command.check_arity(args.len() + 1).or(Err(wrong_arity))?;
-    let counted = |at: usize| {
-        let count = integer(args[at]).ok().and_then(|count| usize::try_from(count).ok());
-        count
-            .and_then(|count| args[at + 1..].get(..count))
-            .ok_or(Error::Invalid("Invalid arguments specified for command"))
-    };
-    let keys = match command.keys {
-        Keys::None | Keys::All => args.to_vec(),
-        Keys::First => args[..1].to_vec(),
-        Keys::AllButFirst => args[1..].to_vec(),
-        Keys::AllButLast => args[..args.len() - 1].to_vec(),
-        Keys::FirstTwo => args[..2].to_vec(),
-        Keys::Pairs => args.iter().copied().step_by(2).collect(),
-        Keys::Counted => counted(1)?.to_vec(),
-        Keys::CountedFirst => counted(0)?.to_vec(),
-        Keys::FirstAndCounted => [&args[..1], counted(1)?].concat(),
-        Keys::Second => args.get(1..2).ok_or(NO_KEYS)?.to_vec(),
-        Keys::Streams => streams::keys_to_read(args)?.to_vec(),
-    };
+    let keys = command.keys_in(args)?;
     out.array(keys.len());
     keys.iter().for_each(|key| _ = out.bulk(key));
     Ok(())
+}
+
+impl Command {
+    /// The keys that it names. The arity has been checked.
+    pub fn keys_in<'a>(&self, args: Args<'a>) -> Result<Vec<&'a [u8]>, Error> {
+        let counted = |at: usize| {
+            let count = integer(args[at]).ok().and_then(|count| usize::try_from(count).ok());
+            count
+                .and_then(|count| args[at + 1..].get(..count))
+                .ok_or(Error::Invalid("Invalid arguments specified for command"))
+        };
+        Ok(match self.keys {
+            Keys::None => Vec::new(),
+            Keys::All => args.to_vec(),
+            Keys::First => args[..1].to_vec(),
+            Keys::AllButFirst => args[1..].to_vec(),
+            Keys::AllButLast => args[..args.len() - 1].to_vec(),
+            Keys::FirstTwo => args[..2].to_vec(),
+            Keys::Pairs => args.iter().copied().step_by(2).collect(),
+            Keys::Counted => counted(1)?.to_vec(),
+            Keys::CountedFirst => counted(0)?.to_vec(),
+            Keys::FirstAndCounted => [&args[..1], counted(1)?].concat(),
+            Keys::Second => args.get(1..2).ok_or(NO_KEYS)?.to_vec(),
+            Keys::Streams => streams::keys_to_read(args)?.to_vec(),
+        })
+    }
 }

@@ -1,6 +1,7 @@
 //! The one table of commands. It drives both their execution and what `COMMAND` says of them.
 
 mod describe;
+pub(crate) mod permitted;
 
 use std::sync::LazyLock;
 
@@ -11,8 +12,8 @@ use crate::error::Error;
 use crate::family::blocking::{self, Forms, WaitParser};
 use crate::family::scripts::{self, Call};
 use crate::family::{
-    Context, algebra, bits, channels, cluster, conditions, connection, copy, dump, expiry, groups, hashes,
-    inspect, keys, lists, scan, server, sets, sort, sorted_sets, stream_info, streams, strings,
+    Context, acl, algebra, bits, channels, cluster, conditions, connection, copy, dump, expiry, groups,
+    hashes, inspect, keys, lists, scan, server, sets, sort, sorted_sets, stream_info, streams, strings,
 };
 use crate::plan::{Plan, is};
 use crate::procedure::ProcedureParser;
@@ -107,6 +108,8 @@ pub(crate) struct Command {
     pub arity: i8,
     pub keys: Keys,
     pub writes: bool,
+    /// If it only reads some of the keys that it names, the place among those of the one that it writes.
+    destination: Option<usize>,
     /// The least rights that it takes. `None` if it may come before logging in.
     pub needs: Option<Rights>,
     /// The level that must be active.
@@ -134,6 +137,7 @@ impl Command {
             arity,
             keys: Keys::None,
             writes: false,
+            destination: None,
             needs,
             since: Level::OLDEST,
             scope: Scope::Anywhere,
@@ -154,6 +158,11 @@ impl Command {
 
     const fn writes(self, keys: Keys) -> Self {
         Self { keys, writes: true, needs: Some(Rights::ReadWrite), ..self }
+    }
+
+    /// It writes the key at this place among `keys`, and only reads the others.
+    const fn stores(self, keys: Keys, destination: usize) -> Self {
+        Self { destination: Some(destination), ..self.writes(keys) }
     }
 
     const fn for_readers(self) -> Self {
@@ -182,6 +191,11 @@ impl Command {
 
     const fn waits(self, parser: WaitParser) -> Self {
         Self { waits: Some(parser), ..self }
+    }
+
+    /// Whether it may write the key at this place among those that it names.
+    pub fn writes_key(&self, at: usize) -> bool {
+        self.writes && self.destination.is_none_or(|destination| destination == at)
     }
 
     pub fn check_arity(&self, words: usize) -> Result<(), Error> {
@@ -256,7 +270,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("setbit", 4, bits::setbit, "Sets one bit and returns its old value.").writes(First),
             data("bitcount", -2, bits::bitcount, "Counts the bits that are set.").reads(First),
             data("bitpos", -3, bits::bitpos, "Finds the first bit that is set, or clear.").reads(First),
-            procedure("bitop", -4, bits::bitop, "Combines strings bit by bit, and stores the result.").writes(AllButFirst),
+            procedure("bitop", -4, bits::bitop, "Combines strings bit by bit, and stores the result.").stores(AllButFirst, 0),
             data("bitfield", -2, bits::bitfield, "Reads and writes integers inside a string.").writes(First),
             data("bitfield_ro", -2, bits::bitfield_ro, "Reads integers inside a string.").reads(First),
         ]),
@@ -317,9 +331,9 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             procedure("sinter", -2, algebra::sinter, "Returns the intersection of sets.").reads(All),
             procedure("sdiff", -2, algebra::sdiff, "Returns the difference of sets.").reads(All),
             procedure("sintercard", -3, algebra::sintercard, "Counts the intersection of sets.").reads(CountedFirst),
-            procedure("sunionstore", -3, algebra::sunionstore, "Stores the union of sets.").writes(All),
-            procedure("sinterstore", -3, algebra::sinterstore, "Stores the intersection of sets.").writes(All),
-            procedure("sdiffstore", -3, algebra::sdiffstore, "Stores the difference of sets.").writes(All),
+            procedure("sunionstore", -3, algebra::sunionstore, "Stores the union of sets.").stores(All, 0),
+            procedure("sinterstore", -3, algebra::sinterstore, "Stores the intersection of sets.").stores(All, 0),
+            procedure("sdiffstore", -3, algebra::sdiffstore, "Stores the difference of sets.").stores(All, 0),
         ]),
         ("sorted-set", &[
             data("zcard", 2, sorted_sets::zcard, "Counts the members.").reads(First),
@@ -349,14 +363,14 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             waiting("bzpopmin", -3, blocking::BZPOPMIN, "Pops a lowest member, or waits for one.").writes(AllButLast),
             waiting("bzpopmax", -3, blocking::BZPOPMAX, "Pops a highest member, or waits for one.").writes(AllButLast),
             waiting("bzmpop", -5, blocking::BZMPOP, "As ZMPOP, but waits for a member.").writes(Counted),
-            procedure("zrangestore", -5, sorted_sets::zrangestore, "Stores a range.").writes(FirstTwo),
+            procedure("zrangestore", -5, sorted_sets::zrangestore, "Stores a range.").stores(FirstTwo, 0),
             procedure("zunion", -3, algebra::zunion, "Returns the union of sorted sets.").reads(CountedFirst),
             procedure("zinter", -3, algebra::zinter, "Returns the intersection of sorted sets.").reads(CountedFirst),
             procedure("zdiff", -3, algebra::zdiff, "Returns the difference of sorted sets.").reads(CountedFirst),
             procedure("zintercard", -3, algebra::zintercard, "Counts the intersection.").reads(CountedFirst),
-            procedure("zunionstore", -4, algebra::zunionstore, "Stores the union.").writes(FirstAndCounted),
-            procedure("zinterstore", -4, algebra::zinterstore, "Stores the intersection.").writes(FirstAndCounted),
-            procedure("zdiffstore", -4, algebra::zdiffstore, "Stores the difference.").writes(FirstAndCounted),
+            procedure("zunionstore", -4, algebra::zunionstore, "Stores the union.").stores(FirstAndCounted, 0),
+            procedure("zinterstore", -4, algebra::zinterstore, "Stores the intersection.").stores(FirstAndCounted, 0),
+            procedure("zdiffstore", -4, algebra::zdiffstore, "Stores the difference.").stores(FirstAndCounted, 0),
         ]),
         ("pubsub", &[
             Command::new("publish", 3, Action::Publish(Kind::Channel), "Sends a message to a channel's subscribers.").writes(Keys::None),
@@ -387,13 +401,13 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("xautoclaim", -6, groups::xautoclaim, "Finds idle pending entries, and claims them.").writes(First),
         ]),
         ("generic", &[
-            procedure("copy", -3, copy::copy, "Copies a key's value and time to live.").writes(FirstTwo),
+            procedure("copy", -3, copy::copy, "Copies a key's value and time to live.").stores(FirstTwo, 1),
             procedure("move", 3, copy::move_to, "Moves a key to another database.").writes(First).since(Level::DATABASES),
             procedure("rename", 3, copy::rename, "Moves a value to another key.").writes(FirstTwo),
             procedure("renamenx", 3, copy::renamenx, "Moves a value to a key that does not exist.").writes(FirstTwo),
             procedure("dump", 2, dump::dump, "Returns a key's value in Redis's serialized form.").reads(First),
             procedure("restore", -4, dump::restore, "Creates a key from a serialized value.").writes(First),
-            procedure("sort", -2, sort::sort, "Sorts a collection, and returns or stores the result.").writes(First),
+            procedure("sort", -2, sort::sort, "Sorts a collection, and returns or stores the result.").stores(First, 1),
             procedure("sort_ro", -2, sort::sort_ro, "Returns a collection's elements, sorted.").reads(First),
             data("del", -2, keys::del, "Deletes keys.").writes(All),
             data("unlink", -2, keys::del, "Deletes keys.").writes(All),
@@ -448,6 +462,7 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("flushall", -1, keys::flushall, "Deletes the keys of all databases at one instant.").writes(Keys::None).for_admins(),
             data("flushdb", -1, keys::flushdb, "Deletes the database's keys at one instant.").writes(Keys::None).for_admins(),
             data("memory", -2, inspect::memory, "Estimates the bytes that a key takes.").reads(Second),
+            local("acl", -2, |context, args| acl::acl(context, args, permitted::dry_run), "Tells what a user may do."),
             local("info", -1, server::info, "Describes this node."),
             local("slowlog", -2, server::slowlog, "Returns this node's latest slow requests."),
             local("latency", -2, server::latency, "Returns no events: the latency monitor is off.").uses(Uses::Nothing),

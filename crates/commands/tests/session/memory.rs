@@ -7,11 +7,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
-use skein_commands::{ClientRow, Member, NodeInfo, Request, RequestId, Session, Subscribers, Survey};
+use skein_commands::{
+    ClientRow, Member, NodeInfo, Request, RequestId, Session, Subscribers, Survey, UserLoads,
+};
 use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
 use skein_data::{
-    Answer, Due, Key, MapStore, Output, Record, Records, RetryReason, Rights, ShardId, SlotMap, Space,
-    Timestamp, TokenWindow, Transaction, Value, apply, certify,
+    Acl, Answer, Database, Due, Key, MapStore, Output, Permissions, Record, Records, RetryReason, Rights,
+    ShardId, SlotMap, Space, Timestamp, TokenWindow, Transaction, Value, apply, certify,
 };
 
 #[derive(Default)]
@@ -43,6 +45,7 @@ pub struct Memory {
     pub cpu_us: Cell<u64>,
     pub wide_pipelines: Arc<()>,
     pub subscribers: Subscribers,
+    pub user_loads: UserLoads,
     /// The user with this role has been removed.
     pub removed: Option<Rights>,
     /// Every user's, unless it is `secret`.
@@ -200,10 +203,25 @@ impl NodeInfo for Memory {
     }
 
     /// There is a user for each role, named after it.
-    fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
-        let mut roles = Rights::ALL.into_iter().filter(|&rights| self.removed != Some(rights));
-        roles
-            .find(|rights| rights.name().as_bytes() == user && password == self.password.unwrap_or(b"secret"))
+    fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Permissions> {
+        self.permissions_of(user).filter(|_| password == self.password.unwrap_or(b"secret"))
+    }
+
+    /// A name may go on with `/keys/read keys/channels/databases`, each with one pattern or number.
+    fn permissions_of(&self, user: &[u8]) -> Option<Permissions> {
+        let words = Vec::from_iter(str::from_utf8(user).ok()?.split('/'));
+        let role =
+            Rights::ALL.into_iter().find(|&role| role.name() == words[0] && self.removed != Some(role))?;
+        let acl = (words.len() == 5).then(|| {
+            let [keys, read_keys, channels] = [1, 2, 3].map(|at| vec![words[at].into()].into());
+            let databases = Database::new(words[4].parse::<u8>().expect("a number")).into_iter().collect();
+            Arc::new(Acl { keys, read_keys, channels, databases })
+        });
+        Some(Permissions { role, acl })
+    }
+
+    fn user_loads(&self) -> Option<&UserLoads> {
+        Some(&self.user_loads)
     }
 
     fn scripts(&self) -> &ScriptCache {

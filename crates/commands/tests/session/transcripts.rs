@@ -156,6 +156,7 @@ transcripts!(
     out_of_order,
     connection,
     login,
+    restricted,
     cluster,
     malformed
 );

@@ -16,8 +16,8 @@ use smallvec::SmallVec;
 
 use crate::executor::format_integer;
 use crate::{
-    Blob, Control, ControlOp, Database, Databases, Handover, Key, Op, Part, Record, RestoreStage, ShardId,
-    Space, Timestamp, TokenWindow, Value, Verdict, Version, View, Write,
+    Acl, Blob, Control, ControlOp, Database, Databases, Handover, Key, Op, Part, Record, RestoreStage,
+    ShardId, Space, Timestamp, TokenWindow, Value, Verdict, Version, View, Write,
 };
 
 /// What one transaction, or one batch, has changed on one shard. The rows that a move copies and deletes are no change.
@@ -185,6 +185,12 @@ impl Change {
     pub fn shards(&self) -> Option<impl Iterator<Item = ShardId>> {
         let (key, _) = self.writes.last().filter(|(key, _)| key.space == Space::All)?;
         Some(key.name.as_chunks().0.iter().copied().map(ShardId::from_le_bytes))
+    }
+
+    /// Leaves only what a restricted user may read. A flush of all databases has also emptied that user's.
+    pub fn restrict_to(&mut self, acl: &Acl) {
+        self.edits.retain(|edit| acl.databases.contains(edit.database) && acl.shows_row(&edit.whole_key()));
+        self.writes.retain(|(key, _)| acl.shows_row(key));
     }
 
     fn keys_only_added_to(&self) -> BTreeSet<(Database, &Blob)> {

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_COST_BYTES;
-use crate::{Blob, Cost, Key, Record, Space};
+use crate::{Acl, Blob, Cost, Key, Record, Space};
 
 /// Writes, encoded. Only the thread that reads them from a store, and those that write them to one, look inside.
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,6 +42,17 @@ impl Rows {
             write
         };
         (0..self.count).map(next).collect()
+    }
+
+    /// Those that a user may read.
+    #[must_use]
+    pub fn shown_by(self, acl: Option<&Acl>) -> Self {
+        let Some(acl) = acl else { return self };
+        let mut shown = RowsBuilder::default();
+        for (key, record) in self.unpack().iter().filter(|(key, _)| acl.shows_row(key)) {
+            shown.push(key, record.as_ref());
+        }
+        shown.finish()
     }
 
     /// Whether they fit a fill, can be unpacked, and are all keys, tokens and pages of these slots.

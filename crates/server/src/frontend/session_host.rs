@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use skein_commands::script::{HotKeys, ScriptCache, ScriptHost};
 use skein_commands::{Figures, Member, NodeInfo, Session, SlowLog};
 use skein_config::Config;
-use skein_data::{Key, Level, Record, Rights, ShardId, SlotMap};
+use skein_data::{Key, Level, Permissions, Record, ShardId, SlotMap};
 use skein_storage::Reader;
 use skein_trust::Keys;
 
@@ -143,8 +143,16 @@ impl NodeInfo for SessionHost {
         self.membership.own().http.to_string()
     }
 
-    fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Rights> {
+    fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Permissions> {
         self.keys.as_ref()?.authenticate(user, password)
+    }
+
+    fn permissions_of(&self, user: &[u8]) -> Option<Permissions> {
+        self.keys.as_ref()?.permissions_of(user)
+    }
+
+    fn user_loads(&self) -> Option<&skein_commands::UserLoads> {
+        Some(&self.stats.user_loads)
     }
 
     /// The shard's current addresses let a client follow replacements. The lag lets a bulk loader wait for a slow

@@ -2,6 +2,7 @@
 //!
 //! Authorization goes by method, so that a new route cannot be left unprotected: any user may `GET`, and only an admin
 //! may `POST`. Only the [probes] answer without a password. All that is under [`COPYING`] shows data, and needs a right of its own.
+//! A restricted user gets only the routes that are [listed](is_for_restricted) as showing no other user's keys.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -19,7 +20,8 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use skein_data::Rights;
+use skein_changes::ACCEPTS_PART;
+use skein_data::{Acl, Permissions, Rights};
 use skein_trust::{Keys, Port};
 use tokio::net::TcpListener;
 
@@ -27,6 +29,10 @@ use super::probes;
 use crate::net::preauth::{self, LOGIN_TIMEOUT, OTHER_USER, Rejection};
 
 const COPYING: [&str; 2] = ["/changes", "/backup"];
+
+/// Every request has one as an extension. A route that shows keys must leave out those that it does not allow.
+#[derive(Clone)]
+pub(super) struct Restriction(pub Option<Arc<Acl>>);
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
 
@@ -59,8 +65,9 @@ pub(crate) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router
                 *last_login.lock() = login.cloned().zip(authenticate(&keys, login));
                 service.call(request)
             });
-            let is_stale =
-                |(login, rights): &(HeaderValue, Rights)| authenticate(&keys, Some(login)) != Some(*rights);
+            let is_stale = |(login, rights): &(HeaderValue, Permissions)| {
+                authenticate(&keys, Some(login)).as_ref() != Some(rights)
+            };
             tokio::select! {
                 served = server.serve_connection(TokioIo::new(stream), service) => served.ok(),
                 () = keys.wait_until(|| last_login.lock().as_ref().is_some_and(is_stale)) => None,
@@ -70,12 +77,12 @@ pub(crate) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router
     preauth::serve(listener, None, attend).await;
 }
 
-async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Next) -> Response {
+async fn admit(State(keys): State<Option<Arc<Keys>>>, mut request: Request, next: Next) -> Response {
     let (headers, changes) = (request.headers(), !request.method().is_safe());
     let copies = COPYING.iter().any(|prefix| request.uri().path().starts_with(prefix));
     match keys
         .as_ref()
-        .map_or(Some(Rights::Admin), |keys| authenticate(keys, headers.get(header::AUTHORIZATION)))
+        .map_or(Some(Rights::Admin.into()), |keys| authenticate(keys, headers.get(header::AUTHORIZATION)))
     {
         // The body is left out, because it names nodes.
         None if probes::is_probe(&request) => next.run(request).await.status().into_response(),
@@ -83,16 +90,32 @@ async fn admit(State(keys): State<Option<Arc<Keys>>>, request: Request, next: Ne
             let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Skein\"")];
             (StatusCode::UNAUTHORIZED, challenge, "give the name and password of a user\n").into_response()
         }
-        Some(rights) if copies && !rights.may_copy() => {
+        Some(rights) if copies && !rights.role.may_copy() => {
             (StatusCode::FORBIDDEN, "this needs a user with the backup or admin role\n").into_response()
         }
-        Some(rights) if changes && !copies && rights < Rights::Admin => {
+        Some(rights) if changes && !copies && rights.role < Rights::Admin => {
             (StatusCode::FORBIDDEN, "this needs a user with the admin role\n").into_response()
         }
         Some(_) if changes && is_from_another_site(headers) => {
             (StatusCode::FORBIDDEN, "cross-site requests are not allowed\n").into_response()
         }
-        Some(_) => next.run(request).await,
+        Some(rights) if rights.acl.is_some() && !is_for_restricted(&request) => {
+            (StatusCode::FORBIDDEN, "this needs a user without restrictions\n").into_response()
+        }
+        Some(rights) => {
+            request.extensions_mut().insert(Restriction(rights.acl));
+            next.run(request).await
+        }
+    }
+}
+
+fn is_for_restricted(request: &Request) -> bool {
+    match Vec::from_iter(request.uri().path().split('/').skip(1))[..] {
+        ["status" | "config" | "metrics"] => true,
+        ["changes"]
+        | ["changes", _, _, "tick" | "mark" | "read", ..]
+        | ["backup", _, "piece" | "time", ..] => request.headers().contains_key(ACCEPTS_PART),
+        _ => probes::is_probe(request),
     }
 }
 
@@ -113,7 +136,7 @@ fn is_localhost_or_ip(host: &HeaderValue) -> bool {
     })
 }
 
-fn authenticate(keys: &Keys, login: Option<&HeaderValue>) -> Option<Rights> {
+fn authenticate(keys: &Keys, login: Option<&HeaderValue>) -> Option<Permissions> {
     let (scheme, encoded) = login?.to_str().ok()?.split_once(' ')?;
     let pair = BASE64_STANDARD.decode(encoded).ok().filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
     let (user, password) = str::from_utf8(&pair).ok()?.split_once(':')?;

@@ -6,18 +6,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use futures_util::{FutureExt, StreamExt};
-use skein_data::{Control, Export, Rows, SLOTS};
+use skein_data::{Acl, Control, Export, Rows, SLOTS};
 use skein_protocol::{PieceFrame, PieceSource, TxnTable};
 use skein_storage::Pinned;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use super::auth::Restriction;
 use crate::frontend::lower_priority;
 use crate::monitoring::Observer;
 use crate::replica_handle::Mail;
@@ -69,6 +70,7 @@ fn check_cluster(node: &Observer, cluster: u64) -> Result<(), Failure> {
 
 /// Sends the slot `first`, and perhaps more up to `last`, with all changes up to the counter `resolved`. With `?yields` it goes slowly while the shard is busy.
 async fn piece(
+    Extension(Restriction(acl)): Extension<Restriction>,
     State(node): State<Arc<Observer>>,
     Path((cluster, first, last, resolved)): Path<(u64, u16, u16, u64)>,
     RawQuery(query): RawQuery,
@@ -103,7 +105,8 @@ async fn piece(
         lower_priority();
         let send =
             |frame: PieceFrame| runtime.block_on(sender.send_timeout(frame.to_bytes(), SEND_TIMEOUT)).is_ok();
-        if let Err(error) = send_piece(&pinned, first..=last.min(range.last), source, send) {
+        if let Err(error) = send_piece(&pinned, first..=last.min(range.last), (source, acl.as_deref()), send)
+        {
             tracing::warn!("cannot send rows to a backup: {error}");
         }
     };
@@ -148,13 +151,15 @@ async fn checkpoint(node: &Observer, resolved: u64) -> Result<(Pinned, TxnTable)
 fn send_piece(
     pinned: &Pinned,
     slots: RangeInclusive<u16>,
-    source: PieceSource,
+    (source, acl): (PieceSource, Option<&Acl>),
     send: impl Fn(PieceFrame) -> bool,
 ) -> Result<(), skein_storage::Error> {
     let mut export = Export { slots, after: None, enough_bytes: FRAME_BYTES, has_records: true };
     for frames in 1.. {
         let exported = pinned.export(&export)?;
-        if !exported.rows.is_empty() && !send(PieceFrame::Rows(exported.rows)) {
+        // Even with no rows left, a frame shows that the node is still at work.
+        let has_rows = !exported.rows.is_empty();
+        if has_rows && !send(PieceFrame::Rows(exported.rows.shown_by(acl))) {
             return Ok(());
         }
         let Some(key) = exported.last else { break };

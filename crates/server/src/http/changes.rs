@@ -4,19 +4,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use skein_changes::{Directory, Head, Lineage, Want, is_reader_name};
-use skein_data::ShardId;
+use axum::{Extension, Router};
+use skein_changes::{Directory, ENOUGH_BYTES, Head, Lineage, Want, is_reader_name, restrict};
+use skein_data::{Acl, ShardId};
 use skein_protocol::{Command, Role, Stretch, Tick};
 use skein_storage::ChangeLog;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::auth::Restriction;
 use crate::clock;
 use crate::monitoring::Observer;
 use crate::replica_handle::Mail;
@@ -210,9 +211,21 @@ fn frames_of(own: &ChangeLog, shard: ShardId, want: Want, skips: bool) -> Option
     own.read(want).ok().or_else(|| earlier(ChangeLog::read)).or_else(|| skips.then(later)?)
 }
 
+/// What of these frames a user may read, or `None` if the first is damaged.
+fn shown(frames: Vec<u8>, acl: Option<&Acl>) -> Option<Vec<u8>> {
+    let Some(acl) = acl.filter(|_| !frames.is_empty()) else { return Some(frames) };
+    let mut shown = Some(restrict(&frames, acl)).filter(|shown| !shown.is_empty())?;
+    // A reader knows by this size that more is waiting, and ignores what follows the last frame.
+    if frames.len() as u64 >= ENOUGH_BYTES {
+        shown.resize(shown.len().max(ENOUGH_BYTES as usize), 0);
+    }
+    Some(shown)
+}
+
 /// Answers at once. Without news, or with a gap, it sends a frame of no blocks, which still shows the shard's origin. If the query is the
 /// number of a block, the lineage since that comes first. With `?skips` it goes on after a gap.
 async fn read(
+    Extension(Restriction(acl)): Extension<Restriction>,
     RawQuery(query): RawQuery,
     State(node): State<Arc<Observer>>,
     Path((cluster, shard, above, after, at_least, reader, position)): Path<(
@@ -240,7 +253,10 @@ async fn read(
     let (want, skips) = (Want { above, after }, query.as_deref() == Some("skips"));
     let frames = match reached {
         Some(last) if want.is_past(last.to) => Some(Vec::new()),
-        _ => spawn_blocking(move || frames_of(&log, shard, want, skips)).await.ok().flatten(),
+        _ => {
+            let read = move || shown(frames_of(&log, shard, want, skips)?, acl.as_deref());
+            spawn_blocking(read).await.ok().flatten()
+        }
     };
     let status = if frames.is_some() { StatusCode::OK } else { StatusCode::GONE };
     let body = frames.filter(|frames| !frames.is_empty()).or_else(no_blocks);

@@ -108,6 +108,7 @@ impl Collector for Metrics {
         }
 
         encode_readers(&mut encoder, node)?;
+        encode_users(&mut encoder, node)?;
         encode_release(&mut encoder, node)?;
         let received = peers.received.into_iter().map(|(kind, count)| (kind.to_owned(), count));
         encode_kinds(
@@ -119,6 +120,18 @@ impl Collector for Metrics {
         super::traces::encode(&mut encoder, &node.stats.traces.lock())?;
         encode_marks(&mut encoder, marks)
     }
+}
+
+fn encode_users(encoder: &mut DescriptorEncoder, node: &Observer) -> fmt::Result {
+    let users = node.stats.user_loads.totals();
+    for (at, (name, help)) in skein_commands::USER_COUNTS.into_iter().enumerate() {
+        let name = format!("skein_user_{name}");
+        let mut family = encoder.encode_descriptor(&name, help, None, MetricType::Counter)?;
+        for (user, counts) in &users {
+            ConstCounter::new(counts[at]).encode(family.encode_family(&[("user", &user[..])])?)?;
+        }
+    }
+    Ok(())
 }
 
 fn encode_release(encoder: &mut DescriptorEncoder, node: &Observer) -> fmt::Result {

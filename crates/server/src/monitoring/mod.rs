@@ -13,5 +13,6 @@ pub(crate) mod overview;
 pub(crate) mod readers;
 pub(crate) mod stuck;
 pub(crate) mod succession;
+mod users;
 
 pub(crate) use self::observer::{MonitorReport, Observer};

@@ -44,6 +44,7 @@ struct Monitor {
     successors: succession::Successors,
     /// The counts at the last round, and its time.
     last: (ClientTraffic, u64, u64),
+    users: super::users::LastCounts,
 }
 
 pub(crate) async fn run(node: Arc<Observer>, files: FileWatch) {
@@ -54,6 +55,7 @@ pub(crate) async fn run(node: Arc<Observer>, files: FileWatch) {
         warnings: WarningTracker::default(),
         successors: Default::default(),
         last,
+        users: Default::default(),
     };
     tokio::spawn(super::isolation::watch(node.clone()));
     tokio::spawn(super::lead::watch(node.clone()));
@@ -89,6 +91,7 @@ impl Monitor {
         let mut report = MonitorReport {
             followers: inspection.followers.iter().map(follower).collect(),
             recent: self.recent(),
+            user_rates: self.users.rates(&self.node.stats.user_loads, clock::monotonic_us()),
             former_successors: self.successors.former(&self.node),
             has_leader: inspection.has_leader,
             stalled,

@@ -44,6 +44,7 @@ pub(crate) struct Observer {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct MonitorReport {
     pub recent: Recent,
+    pub user_rates: skein_monitoring::UserRates,
     pub followers: Vec<Follower>,
     pub former_successors: Vec<skein_config::NodeConfig>,
     pub has_leader: bool,
@@ -131,6 +132,7 @@ impl Observer {
             damaged_tables: report.damaged_tables,
             repaired_tables: self.disk.repair.repaired_tables.load(Relaxed),
             recent: report.recent,
+            user_rates: report.user_rates,
             slowest: self.stats.traces.lock().slowest(crate::clock::unix_us() / 1_000).cloned(),
             followers: report.followers,
             former_successors: report.former_successors,

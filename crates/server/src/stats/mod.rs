@@ -30,6 +30,7 @@ pub(crate) struct Stats {
     pub commands_per_s: AtomicU64,
     pub memory: memory::Memory,
     pub slow_log: skein_commands::SlowLog,
+    pub user_loads: skein_commands::UserLoads,
     pub key_samples: hot_keys::Samples,
     /// The Unix time that a backup has last said it reaches, or 0.
     pub backup_ms: std::sync::atomic::AtomicU64,

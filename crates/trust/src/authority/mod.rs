@@ -7,11 +7,11 @@ use std::time::{Duration, SystemTime};
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
-use skein_data::Rights;
+use skein_data::{Permissions, Rights};
 
 use crate::credentials::CredentialsFile;
 use crate::revoked::{Revoked, SPARE};
-use crate::users::{PasswordChange, Users};
+use crate::users::{PasswordChange, Restrictions, Users};
 use crate::{Error, Expiry, PeerIdentity, expiry, files};
 
 const KEY: &str = "authority.key";
@@ -220,26 +220,30 @@ impl Authority {
 
     /// Adds a user, or gives one a new role and password. Returns the file with their credentials.
     pub fn set_user(&self, user: &str, role: Rights) -> Result<PathBuf, Error> {
-        self.change_user(user, Some(role), PasswordChange::Replace).map(|_| self.credentials_path(user))
+        self.change_user(user, (Some(role), &Restrictions::default()), PasswordChange::Replace)
+            .map(|_| self.credentials_path(user))
     }
 
-    /// Changes a user's passwords, and their role if one is given. A new password goes into their credentials. Returns the role that they had.
+    /// Changes a user's passwords, and whatever is given of their role and restrictions. A new password goes into their credentials.
     pub fn change_user(
         &self,
         user: &str,
-        role: Option<Rights>,
+        rights: (Option<Rights>, &Restrictions),
         change: PasswordChange,
-    ) -> Result<Option<Rights>, Error> {
+    ) -> Result<(), Error> {
         let _lock = files::lock(&self.keys_dir())?;
         let mut users = Users::load(&self.users_path())?;
-        let former = users.role_of(user);
-        if let Some(password) = users.change(user, role, change)? {
+        if let Some(password) = users.change(user, rights, change)? {
             let ca = self.revoked_for_clients()?.after(&files::read(&self.ca_path())?);
             let file = CredentialsFile { user: user.to_owned(), password, ca };
             file.save(&self.credentials_path(user))?;
         }
-        users.save(&self.users_path())?;
-        Ok(former)
+        users.save(&self.users_path())
+    }
+
+    /// What a user may do, if there is one of this name.
+    pub fn permissions_of(&self, user: &str) -> Result<Option<Permissions>, Error> {
+        Ok(Users::load(&self.users_path())?.permissions_of(user))
     }
 
     /// Removes a user.

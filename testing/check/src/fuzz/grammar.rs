@@ -132,6 +132,7 @@ pub(super) const COMMANDS: &[&str] = &[
     "MEMORY USAGE $string; OBJECT ENCODING $string",
     "ECHO $value",
     "WITNESS",
+    "ACL GETUSER $value; ACL DRYRUN default MSET ... $string $short",
     "COMMAND",
     "COMMAND DOCS ... get",
     "CONFIG GET ... $pattern",

@@ -126,6 +126,8 @@ struct Model<'a> {
     /// The slots of the keys whose `PTTL`s were asked for. All simulated keys of a shard are in one slot.
     pttl_slots: BTreeSet<u16>,
     apart_from: u32,
+    /// What the keys that the script may write begin with, if its user is restricted.
+    prefixes: Option<Vec<Blob>>,
 }
 
 impl<'a> Model<'a> {
@@ -140,6 +142,7 @@ impl<'a> Model<'a> {
             rejections: Vec::new(),
             pttl_slots: BTreeSet::new(),
             apart_from: 0,
+            prefixes: None,
         }
     }
 
@@ -192,6 +195,8 @@ impl<'a> Model<'a> {
             };
             return procedures::evaluate(source, args, run);
         }
+        let prefix = |pattern: &Blob| Blob::new(&pattern[..pattern.len() - 1]);
+        self.prefixes = eval.rights.acl.as_ref().map(|acl| acl.keys.iter().map(prefix).collect());
         let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: eval.seed };
         let (mut budget, mut reply) = (
             Budget { steps: 10_000_000, memory_bytes: MAX_SCRIPT_MEMORY_BYTES, is_hurried: false },
@@ -238,6 +243,10 @@ impl<'a> Model<'a> {
 impl Host for Model<'_> {
     fn call(&mut self, words: &[&[u8]], _: bool, reply: &mut Vec<u8>) -> Result<(), Stop> {
         self.call = Some(self.call.map_or(0, |call| call + 1));
+        if self.prefixes.as_ref().is_some_and(|prefixes| is_denied(words, prefixes)) {
+            reply.extend_from_slice(b"-NOPERM No permissions to access a key\r\n");
+            return Ok(());
+        }
         // The only call with so many words is the one that is meant to be too expensive.
         if words.len() > 1_000 {
             return Err(Stop);
@@ -303,6 +312,16 @@ impl Host for Model<'_> {
         };
         reply.extend_from_slice(text.as_bytes());
         Ok(())
+    }
+}
+
+fn is_denied(words: &[&[u8]], prefixes: &[Blob]) -> bool {
+    const READS: &str = "GET EXISTS REQUIRE PTTL TTL KEYS HGET HLEN HGETALL LRANGE ZRANK ZRANGE";
+    let is_foreign = |name: &[u8]| !prefixes.iter().any(|prefix| name.starts_with(prefix));
+    match *words {
+        [b"FLUSHALL"] => true,
+        [b"MSETNX", first, _, second, _] => is_foreign(first) || is_foreign(second),
+        _ => !READS.split(' ').any(|read| read.as_bytes() == words[0]) && is_foreign(words[1]),
     }
 }
 

@@ -4,7 +4,7 @@
 //! a field. The reference model's time stands still, so no script shows more of a time to live than its sign.
 
 use skein_data::script::Eval;
-use skein_data::{Blob, Key, Op, Rights, Transaction};
+use skein_data::{Acl, Blob, Key, Op, Rights, Transaction};
 
 use crate::rng::Rng;
 
@@ -376,13 +376,23 @@ pub fn eval(source: &str, keys: &[Key], args: &[String], has_written: bool) -> O
         words: names.chain(args.iter().map(|word| Blob::from(&word[..]))).collect(),
         keys: keys.len(),
         seed: args.concat().bytes().fold(0, |seed, byte| seed.rotate_left(7) ^ u64::from(byte)),
-        rights: Rights::Admin,
+        rights: Rights::Admin.into(),
         is_read_only: false,
         is_procedure: false,
         is_merged: false,
         level: skein_data::Level::NEWEST,
         has_written,
     }))
+}
+
+/// Gives a script a user who may read all keys, and write only those that begin like its own, but for the one at this place.
+pub(super) fn restrict(script: &mut Op, place: usize) {
+    let Op::Eval(eval) = script else { return };
+    let keys = &eval.words[..eval.keys];
+    let own = keys.iter().filter(|&key| *key != keys[place % keys.len()]);
+    let keys = Vec::from_iter(own.map(|key| Blob::from([key, &b"*"[..]].concat()))).into();
+    let read_keys = vec!["*".into()].into();
+    eval.rights.acl = Some(Acl { keys, read_keys, ..Acl::everything() }.into());
 }
 
 /// Makes a request one that names its scripts to a node which lacks them.

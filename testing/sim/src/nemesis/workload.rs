@@ -444,7 +444,12 @@ impl Workload {
             self.lifetime_ms(world, rng).to_string(),
             rng.pick(&["a", "b", "c", "d", "e", "f", "g"]).repeat(FIELD_NAME_BYTES),
         ];
-        (self.database.key(""), scripts::eval(source, &keys, &args, writes && rng.percent(70)))
+        let mut script = scripts::eval(source, &keys, &args, writes && rng.percent(70));
+        let number = world.checkers.history.calls.len();
+        if number % 7 == 3 && world.settings.level >= skein_data::Level::DATABASES {
+            scripts::restrict(&mut script, number / 7);
+        }
+        (self.database.key(""), script)
     }
 
     fn key<'a>(&self, kind: Kind, keys: &'a Keys, rng: &mut Rng) -> &'a Key {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use skein_commands::script::{Attempt, HotKeys, ScriptCache, ScriptHost};
 use skein_commands::{Member, NodeInfo, Session, SlowScript, Subscribers, Survey};
-use skein_data::{Map, ShardId, SlotMap, Walk};
+use skein_data::{Acl, Database, Map, Permissions, Rights, ShardId, SlotMap, Walk};
 use skein_frontend::{Accepted, ClientMemory, Clients, Completion, Host, Permit, Settings, WaitChange};
 use skein_protocol::{NodeId, Now, Status, Ticket};
 
@@ -44,6 +44,7 @@ struct Node {
 pub(super) struct Frontend {
     node: NodeId,
     pub process_id: u32,
+    is_locked: bool,
     clients: Clients<Node>,
     /// Its connections, with their keys.
     accepted: Vec<(usize, SharedTcp)>,
@@ -57,7 +58,7 @@ pub(super) struct Frontend {
 
 impl Frontend {
     /// `None` if the node is down.
-    pub fn new(world: &World, node: NodeId) -> Option<Self> {
+    pub fn new(world: &World, node: NodeId, is_locked: bool) -> Option<Self> {
         let host = Node {
             id: format!("{node:?}"),
             slots: world.settings.slots.clone(),
@@ -79,10 +80,11 @@ impl Frontend {
             wants_check: false,
         };
         let settings =
-            Settings { delays: vec![Duration::ZERO], max_unauthenticated: 0, memory: ClientMemory::new(0) };
+            Settings { delays: vec![Duration::ZERO], max_unauthenticated: 100, memory: ClientMemory::new(0) };
         Some(Self {
             node,
             process_id: world.process_id(node),
+            is_locked,
             clients: Clients::new(host, settings),
             accepted: Vec::new(),
             accept_queue: Vec::new(),
@@ -154,7 +156,7 @@ impl Frontend {
             self.accepted.push((self.clients.vacant_key(), tcp));
             socket.on_ready();
             let (serial, (permit, counted)) = (self.accepted.len() as u64, Default::default());
-            let session = Session::new(serial);
+            let session = if self.is_locked { Session::locked(serial) } else { Session::new(serial) };
             self.clients.adopt(
                 Accepted { socket, session, serial, opened_us, is_behind_proxy, permit, counted },
                 now_us,
@@ -243,6 +245,12 @@ impl NodeInfo for Node {
 
     fn http_address(&self) -> String {
         format!("{}:6381", self.id)
+    }
+
+    fn authenticate(&self, user: &[u8], _: &[u8]) -> Option<Permissions> {
+        let [keys, read_keys, channels] = ["s:*", "f:*", "s:*"].map(|pattern| vec![pattern.into()].into());
+        let acl = Acl { keys, read_keys, channels, databases: [Database::ZERO].into_iter().collect() };
+        Some(Permissions { role: Rights::Admin, acl: (user == b"shop").then(|| acl.into()) })
     }
 
     fn scripts(&self) -> &ScriptCache {

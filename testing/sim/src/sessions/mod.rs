@@ -66,9 +66,15 @@ struct Client {
 pub struct Sessions {
     frontends: BTreeMap<NodeId, Frontend>,
     clients: Vec<Client>,
+    is_locked: bool,
 }
 
 impl Sessions {
+    /// Its clients must log in, as `admin`, or as `shop`, who may write `s:*` and read `f:*` in database 0. Any password will do.
+    pub fn locked() -> Self {
+        Self { is_locked: true, ..Self::default() }
+    }
+
     /// Opens a connection. It has ended already if the node is down.
     pub fn connect(&mut self, world: &World, node: NodeId) -> Connection {
         self.open(world, node, false)
@@ -131,7 +137,8 @@ impl Sessions {
         self.frontends.retain(|&node, frontend| frontend.process_id == world.process_id(node));
         for node in world.nodes() {
             if !self.frontends.contains_key(&node) {
-                self.frontends.extend(Frontend::new(world, node).map(|frontend| (node, frontend)));
+                self.frontends
+                    .extend(Frontend::new(world, node, self.is_locked).map(|frontend| (node, frontend)));
             }
         }
     }

@@ -70,6 +70,7 @@ mod reboots;
 mod refusing;
 mod resizing;
 mod restores;
+mod restricted;
 mod rolling;
 mod rota;
 mod saved_replies;

@@ -43,7 +43,7 @@ impl Lines {
         lines
     }
 
-    fn of(command: &mut Command) -> Self {
+    pub fn of(command: &mut Command) -> Self {
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let (output, (sender, lines)) =
             (BufReader::new(process.stdout.take().unwrap()), mpsc::sync_channel(100));
@@ -55,7 +55,7 @@ impl Lines {
 
     /// The changes of the next line.
     #[track_caller]
-    fn next(&mut self) -> Vec<Value> {
+    pub fn next(&mut self) -> Vec<Value> {
         let line: Value = serde_json::from_str(&self.lines.recv_timeout(TIMEOUT).unwrap()).unwrap();
         line["cursor"].as_str().unwrap().clone_into(&mut self.cursor);
         line["changes"].as_array().unwrap().clone()

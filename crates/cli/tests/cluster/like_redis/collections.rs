@@ -11,15 +11,15 @@ const KEYS: [&str; 15] =
     ["l1", "l2", "{l1}b", "s1", "s2", "{s1}b", "z1", "z2", "{z1}b", "x1", "x2", "h", "t", "u", "{h}v"];
 
 /// Words in capitals after `$` are filled in by [`Dealer::collection_word`].
-const LISTS: &str = "LPUSH $L $E, RPUSH $L $E $E $E, RPUSH $L $MANY, LPUSH $L $MANY, LPUSHX $L $E $E, RPUSHX $L $E, LLEN $L, \
+pub const LISTS: &str = "LPUSH $L $E, RPUSH $L $E $E $E, RPUSH $L $MANY, LPUSH $L $MANY, LPUSHX $L $E $E, RPUSHX $L $E, LLEN $L, \
     LINDEX $L $I, LRANGE $L $I $I, LPOP $L, RPOP $L, LPOP $L $N, RPOP $L $N, LSET $L $I $E, LINSERT $L BEFORE $E $E, \
     LINSERT $L after $E $E, LREM $L $I $E, LTRIM $L $N -$N, LTRIM $L $I $I, LPOS $L $E, LPOS $L $E RANK $I, LPOS $L $E COUNT $N, \
     LPOS $L $E RANK -2 COUNT $N MAXLEN $N0, LMOVE $L $L $SIDE $SIDE, LMOVE $L $L $SIDE $SIDE, RPOPLPUSH $L $L, LMPOP 1 $L $SIDE, \
     LMPOP 3 $L $L $L $SIDE COUNT 3";
-const SETS: &str = "SADD $S $E, SADD $S $E $E $E, SADD $S $MANY, SREM $S $E $E, SREM $S $MANY, SCARD $S, SISMEMBER $S $E, \
+pub const SETS: &str = "SADD $S $E, SADD $S $E $E $E, SADD $S $MANY, SREM $S $E $E, SREM $S $MANY, SCARD $S, SISMEMBER $S $E, \
     SMISMEMBER $S $E $E $E, SMEMBERS $S, SMOVE $S $S $E, SMOVE $S $S $E, SUNION $S $S, SINTER $S $S, SINTER $S $S $S, SDIFF $S, \
     SDIFF $S $S $S, SINTERCARD 2 $S $S, SINTERCARD 2 $S $S LIMIT $N, SUNIONSTORE $S $S $S, SINTERSTORE $S $S $S, SDIFFSTORE $S $S $S";
-const SORTED_SETS: &str = "ZADD $Z $F $E, ZADD $Z $SCORED, ZADD $Z $SCORED, ZADD $Z $IF $F $E $F $E, ZADD $Z $IF $IF CH $F $E $F $E, \
+pub const SORTED_SETS: &str = "ZADD $Z $F $E, ZADD $Z $SCORED, ZADD $Z $SCORED, ZADD $Z $IF $F $E $F $E, ZADD $Z $IF $IF CH $F $E $F $E, \
     ZADD $Z $IF INCR $F $E, ZINCRBY $Z $F $E, ZREM $Z $E $E, ZREM $Z $MANY, ZCARD $Z, ZCOUNT $Z $B $B, ZSCORE $Z $E, ZMSCORE $Z $E $E, \
     ZRANK $Z $E, ZREVRANK $Z $E, ZRANGE $Z $I $I $W, ZRANGE $Z $I $I REV $W, ZRANGE $Z $B $B BYSCORE $LIMIT $W, \
     ZRANGE $Z $B $B REV BYSCORE $LIMIT $W, ZREVRANGE $Z $I $I $W, ZRANGEBYSCORE $Z $B $B $W $LIMIT, \
@@ -30,7 +30,7 @@ const SORTED_SETS: &str = "ZADD $Z $F $E, ZADD $Z $SCORED, ZADD $Z $SCORED, ZADD
 /// The keys `x1` and `x2` have only the score 0, without which ranges by name mean nothing.
 const BY_NAME: &str = "ZADD $X $EQUAL, ZADD $X 0 $E, ZLEXCOUNT $X $M $M, ZRANGEBYLEX $X $M $M $LIMIT, ZREVRANGEBYLEX $X $M $M $LIMIT, \
     ZRANGE $X $M $M BYLEX REV $LIMIT, ZREMRANGEBYLEX $X $M $M, ZRANGESTORE $X $X $M $M BYLEX, ZRANK $X $E";
-const OTHERS: &str = "DEL $K, TYPE $K, TYPE $X, EXPIRE $K $TIME, SET $T $E, HSET $T $E $E $E $E $E $E, HSTRLEN $T $E, \
+pub const OTHERS: &str = "DEL $K, TYPE $K, TYPE $X, EXPIRE $K $TIME, SET $T $E, HSET $T $E $E $E $E $E $E, HSTRLEN $T $E, \
     HINCRBYFLOAT $T $E 0.1, HINCRBYFLOAT $T f -2.5e-3, HSET $T f $F, \
     RENAME $K $T, RENAME $L $L, RENAME $T $T, RENAMENX $K $K, COPY $K $T REPLACE, COPY $K $K, COPY $Z $Z REPLACE, \
     COPY $S $S REPLACE";

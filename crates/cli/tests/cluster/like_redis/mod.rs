@@ -7,6 +7,7 @@ mod collections;
 mod databases;
 mod groups;
 mod lua;
+mod rights;
 mod scripts;
 mod sort;
 mod streams;

@@ -4,6 +4,7 @@ mod dead_keys;
 mod expiry;
 mod peers;
 mod reload;
+mod restricted;
 mod rights;
 
 use std::io::{ErrorKind, Read, Write};

@@ -22,7 +22,7 @@ const COMMANDS: [(Users, &str); 5] = [
     (ANYBODY, "auth hello quit reset"),
     (
         USERS,
-        "async client client|getname client|id client|info client|list client|setinfo client|setname cluster cluster|info \
+        "acl acl|dryrun acl|getuser acl|whoami async client client|getname client|id client|info client|list client|setinfo client|setname cluster cluster|info \
          cluster|keyslot cluster|myid cluster|myshare cluster|nodes cluster|shards cluster|slots command command|count command|docs \
          command|getkeys command|info command|list config config|get discard echo info latency latency|latest multi ping pubsub \
          pubsub|channels pubsub|numpat pubsub|numsub pubsub|shardchannels pubsub|shardnumsub readonly readwrite select slowlog \
@@ -50,6 +50,17 @@ const COMMANDS: [(Users, &str); 5] = [
     ),
     (ADMINS, "client|kill|a client|unblock|1 flushall flushdb slowlog|reset"),
 ];
+
+/// Of the commands that take more than the role `monitor`, those that a user without any key or channel may send.
+const KEYLESS: &str = "dbsize eval eval_ro evalsha evalsha_ro exec keys punsubscribe randomkey scan script script|exists|a script|kill \
+    script|load|a sunsubscribe unsubscribe unwatch";
+
+const SPECIAL_ARGUMENTS: [&str; 4] =
+    [" STREAMS 1 0", " GROUP g c STREAMS 1 0", " 1 1 LEFT LEFT 1", " OR 1 1"];
+
+/// The routes that show no key, or only those that a restricted user may read.
+const FOR_RESTRICTED: &str = "GET /health, GET /live, GET /safe-to-stop, GET /config, GET /metrics, GET /status, GET /changes, \
+    GET /backup/_/piece/_/_/_, GET /backup/_/time, GET /changes/_/_/read/_/_/_/_/_, POST /changes/_/_/mark/_, POST /changes/_/_/tick/_";
 
 /// A path has `_` for each parameter. That is valid for none, so no request changes anything.
 const ROUTES: [(Users, &str); 4] = [
@@ -209,5 +220,42 @@ fn every_route_takes_its_role_and_none_outlives_its_user() {
         try_all(&credentials, name, "403");
         change(&cluster, &format!("user {name} --remove"));
         try_all(&credentials, "removed", "401");
+    }
+}
+
+#[test]
+fn no_command_and_no_route_shows_or_changes_what_a_user_is_kept_from() {
+    let cluster = one_locked_node();
+    change(&cluster, "user nothing --role admin --keys x --channels x");
+    change(&cluster, "user elsewhere --role admin --channels x --databases 3");
+    for (name, command) in listed(&COMMANDS, " ")
+        .into_iter()
+        .filter(|&(_, users)| users.len() < USERS.len())
+        .flat_map(|(command, _)| [("nothing", command), ("elsewhere", command)])
+    {
+        let mut connection =
+            Connection::open_as(&cluster.node("s0a").client, Some(&user(&cluster, name)), TIMEOUT).unwrap();
+        // Of these arguments, some fit each command.
+        let tails = (0..8).map(|count| " 1".repeat(count)).chain(SPECIAL_ARGUMENTS.map(String::from));
+        let replies = Vec::from_iter(tails.map(|tail| {
+            let command = format!("{}{tail}", command.replace('|', " "));
+            connection.pipeline(&["DISCARD", &command]).unwrap().remove(1)
+        }));
+        let is_keyless = KEYLESS.split(' ').any(|it| it == command);
+        let is_denied = replies.iter().any(|reply| reply.is_error("NOPERM"));
+        let is_served = replies.iter().any(|reply| !matches!(reply, Reply::Error(_)));
+        assert!(
+            is_keyless || (!is_served && (is_denied || name == "elsewhere")),
+            "{command} by {name}: {replies:?}"
+        );
+    }
+    let nothing = user(&cluster, "nothing");
+    for (route, more) in
+        listed(&ROUTES, ", ").into_keys().flat_map(|it| [(it, ""), (it, "skein-accepts-part: yes\r\n")])
+    {
+        let response = request(encrypted(&cluster, &cluster.node("s0a").http), route, Some(&nothing), more);
+        let copies = route.contains("/changes") || route.contains("/backup");
+        let may = FOR_RESTRICTED.split(", ").any(|it| it == route) && !(copies && more.is_empty());
+        assert_eq!(&response[9..12] != "403", may, "{route}: {response}");
     }
 }

@@ -6,6 +6,7 @@ mod levels;
 mod old_levels;
 mod refusals;
 mod restarts;
+mod restricted;
 mod spares;
 
 use std::fs;
