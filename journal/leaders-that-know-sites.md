@@ -35,7 +35,10 @@ The price for a cluster without a choice is one status request to each peer at a
 `group/leadership/home.rs` has it. A leader gives way to a follower of a better rank that has been well for 2 s.
 
 - **Keeping up is judged by time.** The other transfers want a follower within 16 blocks of the commit index. At a block each millisecond, a site that is 30 ms away never is.
-- **The backoff is its own.** `TransferBackoff` doubles at each transfer and forgets after 20 waits, so the fourth outage in a few minutes would have cost 16 s. Here the wait doubles only if the giver is elected again within 30 s.
+- **The backoff is its own.** `TransferBackoff` doubles at each transfer and forgets after 20 waits, so the fourth outage in a few minutes would have cost 16 s. Here the wait grows only if the giver is elected again within 30 s. At first it doubled then, and two outages just after a start took 8.5 s of the 10 that are allowed. Now it grows by half.
+- **The follower must reach the other replicas.** Another model's test found that I had missed this. With a–b cut, a complaint moved the leader to c, which all reach, and 2 s later its rank moved it to b. A follower cannot complain of its own leader,
+  so a's node refused that shard for as long as the cut lasted. Now a leader that is away from home sends `Health::Tour` over each link of a better follower, five times a second. A tour also has that follower ping its complainant,
+  so its cooldown of 60 s ends when the link is mended.
 - **A slow machine is left for a worse site only if a save takes more than two round trips to that.** The usual average caps a save at 8 ms, which can never exceed a 10 ms round trip, so there is a second one.
 - **Elections ignore ranks.** If c wins, it gives way to b after 2 s.
 - A wrong guess: I added a rule against going back to a node with a wrong clock. Its mutant survived, since the leader already takes such a follower for only `Able`. The rule is gone.
@@ -51,3 +54,20 @@ The price for a cluster without a choice is one status request to each peer at a
 
 At first a site counted as waited for only if a ping had gone to it. Under light load most pings ride on heartbeats, so now any request or ack counts.
 The cost: a node has one set of timers, so one that works with a far leader is also more patient with near ones. With all leaders at a, a's timers follow 10 ms, or 30 ms while b is lost.
+
+## Figures
+
+`scripts/three-sites`, with 6 shards and data in memory, on a quiet 32-core machine that ran five such clusters at once. Three runs, before the tours and the gentler backoff. Clients are at a. All audits were clean, and every booking was answered.
+
+| | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| p99 at 2,000 a second, leaders at a (six runs of 10 s) | 47.1 to 48.9 ms | 49.8 to 52.6 ms |
+| p99 on hot counters at 500 a second | 48.7 to 50.4 ms | 48.3 to 51.6 ms |
+| Longest pause of writes when a is powered off or cut off | 0.64 to 0.65 s | 0.73 to 0.79 s |
+| The same for b or c | 0.04 s | 0.08 s |
+| All leaders are at b after that | Within 1.9 s | Within 1.9 s |
+| And back at a, after one outage and after a second | 2.5 to 4.5 s; 4.4 to 8.5 s | 2.5 s; 4.3 s |
+| Returns in a minute of a flapping every 3 s, for all six shards | Only simulated | 7, 8 and 9 |
+
+A wrong guess: I took a cluster without a preference to have its leaders spread. On the quiet machine most first elections went to a, and none to c, with or without this change. So those runs say nothing of the timers, and the script now spreads the leaders itself.
+The timers' own gain is from one run each on a busy machine, with leaders at a, b, c, a, b and a: 43 unanswered bookings on hot counters before, and none after, at a p99 of 350 ms.

@@ -287,6 +287,13 @@ pub enum Health {
     HasSlack,
     /// Whether the sender's full disk has little more left than it takes to give space back.
     Depleted(bool),
+    /// Tries the link between two followers, for their leader. It needs [level 4](skein_data::Level::DATABASES).
+    Tour {
+        /// The replicas that it has yet to reach, the last first.
+        rest: Vec<u8>,
+        /// The follower that may become the leader, and the other.
+        link: [u8; 2],
+    },
 }
 
 /// How a replica leaves its seal with a peer and gets it back, in the order of the steps. See `group/deposits.rs`.

@@ -147,7 +147,7 @@ impl Message {
             Self::Health(Health::DiskFull | Health::SmallMargin(_) | Health::HasSlack)
             | Self::Health(Health::Depleted(_))
             | Self::Notice(Notice::ShardFull | Notice::ExceedsMargin(_) | Notice::LargeReply(..)) => "full",
-            Self::Ping(_) | Self::Pong { .. } => "ping",
+            Self::Ping(_) | Self::Pong { .. } | Self::Health(Health::Tour { .. }) => "ping",
             Self::Parcel(_) => "parcel",
             Self::Carriers(_) => "carriers",
         }

@@ -177,6 +177,39 @@ fn a_site_that_other_shards_cannot_reach_or_that_is_not_ready_does_not_lead() ->
     Ok(())
 }
 
+/// A follower cannot complain of its own leader, so only a leader at the third site serves them all.
+#[test]
+fn behind_a_broken_link_leaders_stay_where_all_reach_them_until_it_is_mended() -> TestResult {
+    for (replicas, far, third) in [(3, 1, 'c'), (3, 2, 'b'), (5, 1, 'c')] {
+        let mut cluster = three_sites(2, replicas, A_THEN_B)?;
+        cluster.run(6_000 * MS)?;
+        for (from, to) in cluster
+            .world
+            .nodes()
+            .flat_map(|from| cluster.world.nodes().map(move |to| (from, to)))
+            .collect::<Vec<_>>()
+        {
+            if [[0, far], [far, 0]].contains(&[site(from), site(to)]) {
+                cluster.world.cut(from, to, 30_000 * MS);
+            }
+        }
+        for at in 0..200 {
+            for delegate in ["s1a", "s1b", "s1c"] {
+                cluster.ask(delegate, "get x0")?;
+            }
+            cluster.run(200 * MS)?;
+            let leader = leaders(&cluster.world).remove(0);
+            let is_right = match at {
+                60..150 => leader == third,
+                195.. => leader == 'a',
+                _ => true,
+            };
+            ensure(is_right, (replicas, far, at, leader))?;
+        }
+    }
+    Ok(())
+}
+
 /// Shards 0 and 3 are led at one site, so the nearest node of each is 1 ms away.
 #[test]
 fn nobody_loses_patience_with_leaders_at_far_sites() -> TestResult {

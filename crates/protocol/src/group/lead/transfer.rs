@@ -63,6 +63,9 @@ impl Group {
             let log_wait_us = leader.slow_peers.wait_us(node, round);
             seen.peers[usize::from(node.replica)] = Some(Peer { node, matched, fitness, speed, log_wait_us });
         }
+        for link @ [candidate, other] in self.leadership.home.due_tours(&seen, cx) {
+            self.on_tour(vec![cx.me.replica, candidate, other, candidate], link, cx);
+        }
         self.leadership.advise(&seen, cx).inspect(|&advice| self.take_advice(advice, cx));
         self.start().is_none()
     }
@@ -101,6 +104,18 @@ impl Group {
             self.on_fetch(from, [tail; 2], &[], None, cx);
         }
         self.take_advice(advice, cx);
+    }
+
+    /// Passes on a tour of a link between followers, or ends it. See `leadership/home.rs`.
+    pub fn on_tour(&mut self, mut rest: Vec<u8>, link: [u8; 2], cx: &mut Context) {
+        let Some(replica) = rest.pop() else { return self.leadership.home.on_toured(link, cx) };
+        if replica < cx.settings.replicas {
+            cx.send(NodeId { replica, ..cx.me }, Health::Tour { rest, link });
+        }
+        // It is wanted as leader, so its cooldown should end as soon as its complainant answers.
+        if link[0] == cx.me.replica {
+            self.leadership.on_forwarding(cx).1.inspect(|&advice| self.take_advice(advice, cx));
+        }
     }
 
     fn take_advice(&mut self, advice: Advice, cx: &mut Context) {
