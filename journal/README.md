@@ -77,6 +77,7 @@ The `Status:` line under each title says whether the entry still applies.
 - [Reads that neither starve nor throttle](reads.md)
 - [Reads that wait for no disk](polls.md)
 - [A read in two delays, and why no rate holds at 5 ms](witnesses.md)
+- [Reads of several shards without the log](optimistic-reads.md)
 - [Convoys](convoys.md)
 - [Which messages should cross between shards, and who should carry them?](carrying-packets.md)
 - [Followers that carry what no client waits for](carriers.md)

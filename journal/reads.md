@@ -1,6 +1,6 @@
 # Reads that neither starve nor throttle
 
-Status: partly replaced by [polls](polls.md), which confirm a read without waiting for a round.
+Status: partly replaced by [polls](polls.md), which confirm a read without waiting for a round, and by [optimistic reads](optimistic-reads.md) of several shards.
 
 **Problem.** A read of one shard must wait until no writer of its keys has a vote out. On a hot counter there always is
 one, so a read that only waits starves. A read that holds writers back can deadlock with them across shards, and a

@@ -21,4 +21,4 @@ No fix was tried. The checker would have to go by the epochs that the other repl
 
 ## Test
 
-`seeds::a_superseded_twin_that_recovers_late_raises_no_alarm` is expected to fail. It depends on that seed's course.
+`superseded_twin::a_superseded_twin_that_recovers_late_raises_no_alarm` is expected to fail. It plays that course directly, since the seed takes another whenever the protocol changes.

@@ -14,7 +14,7 @@ use skein_data::{Cost, Key, Record, Space, Step, View};
 use skein_env::mpsc;
 use skein_env::sync::Mutex;
 use skein_env::thread;
-use skein_protocol::{Message, NodeId, Prepared, PreparedPart, Refusal, Request, Ticket};
+use skein_protocol::{Message, NodeId, Prepared, PreparedPart, Refusal, Ticket};
 use skein_storage::Skipped;
 
 use crate::host::{Event, Host};
@@ -252,7 +252,7 @@ fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
 
 fn share_in(message: &Message) -> Option<&PreparedPart> {
     match message {
-        Message::Request(Request::Part { part, .. } | Request::Read(_, part)) => Some(part),
+        Message::Request(request) => request.part().map(|part| &**part),
         _ => None,
     }
 }

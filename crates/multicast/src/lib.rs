@@ -88,9 +88,11 @@
 mod leader;
 mod learner;
 mod quorum;
+mod watermark;
 mod witness;
 
 pub use leader::{Duty, Leader, Phase, Progress, Step};
 pub use learner::{Grant, Learned, Learner, Proposal, Said};
 pub use quorum::majority_of;
+pub use watermark::{Since, WriteHistory, shows_only_records};
 pub use witness::{Tally, Term, Testimony};

@@ -168,7 +168,12 @@ impl Context {
             let ping = self.measurements.ping(to, &message, self.now_us, &self.settings);
             let has_deadline = matches!(
                 message,
-                Message::Request(Request::Part { .. } | Request::Read(..) | Request::QueryStatus(_))
+                Message::Request(
+                    Request::Part { .. }
+                        | Request::Read(..)
+                        | Request::OptimisticRead(..)
+                        | Request::QueryStatus(_)
+                )
             );
             self.effects.push(Effect::Send(to, message));
             if let Some(ping) = ping {

@@ -133,6 +133,10 @@ marks! {
     ReadQueued,
     /// Reads gave up their place behind a transaction in doubt.
     ReadYielded,
+    /// An optimistic read of several shards was tried again, with new watermarks.
+    ReadRepeated,
+    /// It was sent through the log instead, because its keys were being written.
+    ReadFellBack,
     /// A read was answered at once, for its client to confirm.
     ReadLeftToWitnesses,
     /// A leader asked the other shards for the status of a transaction.

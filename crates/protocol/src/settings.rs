@@ -234,6 +234,8 @@ pub struct Limits {
     pub held: usize,
     /// The smallest window: how many requests a delegate may have in flight to one shard, however slow that is.
     pub least_window: usize,
+    /// How often a read of several shards is tried without the log. Only tests of the reads that go through it set this to 0.
+    pub optimistic_attempts: u8,
     /// The most undelivered transactions, and the most waiting reads, at a leader.
     pub open: usize,
     /// How many ended transactions accumulate before they are forgotten. Forgetting a batch blocks the event loop.
@@ -283,6 +285,7 @@ impl Default for Limits {
             request_bytes: 256 << 20,
             held: 512,
             least_window: 32,
+            optimistic_attempts: 2,
             open: 32_768,
             forget_batch: 2_048,
             block_bytes: 1 << 20,

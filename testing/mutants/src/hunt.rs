@@ -118,6 +118,9 @@ impl Hunter<'_> {
                 (sim, "mutants::transcript_meets_expectations", Some(("TRANSCRIPT", &**name)))
             }
             Check::Test(name) => (sim, &**name, None),
+            Check::Exhaustive(property) if property == "reads of one moment" => {
+                (exhaustive, "no_course_gives_an_optimistic_read_two_moments", Some(("STALLS", "1")))
+            }
             Check::Exhaustive(_) => {
                 (exhaustive, "no_course_within_the_bounds_breaks_an_invariant", Some(("STALLS", "1")))
             }

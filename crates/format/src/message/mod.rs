@@ -23,7 +23,7 @@ pub use self::group::{
 };
 pub use self::notice::{Contention, Notice};
 pub use self::parcel::{Carriers, Parcel, Trip};
-pub use self::request::{Horizon, Request, TurnStep, Wait};
+pub use self::request::{Horizon, Request, TurnStep, Wait, Watermark};
 pub use self::routing::{Complaint, LeaderMap, Routing};
 use crate::{Epochs, Origin, TimeReading, TxnId};
 
@@ -89,7 +89,7 @@ impl Message {
     /// replica that has asked for blocks, waits for a large one, so a host may let other messages overtake it.
     pub fn payload_bytes(&self) -> u64 {
         match self {
-            Self::Request(Request::Part { part, .. } | Request::Read(_, part)) => part.packed().len() as u64,
+            Self::Request(request) => request.part().map_or(0, |part| part.packed().len() as u64),
             Self::ReadReply(_, verdict) | Self::Evidence(Evidence::Vote(Vote { verdict, .. })) => {
                 verdict.size_bytes() as u64
             }
@@ -129,7 +129,9 @@ impl Message {
             | Self::Detour(_)
             | Self::Counting(_) => "channels",
             Self::Request(Request::Tick(_)) => "tick",
-            Self::Request(Request::Read(..) | Request::KeepKeys(..)) | Self::ReadReply(..) => "read",
+            Self::Request(Request::Read(..) | Request::OptimisticRead(..) | Request::KeepKeys(..))
+            | Self::Notice(Notice::Watermark(_) | Notice::Changed { .. })
+            | Self::ReadReply(..) => "read",
             Self::Notice(Notice::Contended(..) | Notice::Turn(..)) | Self::Request(Request::Turn(..)) => {
                 "contention"
             }

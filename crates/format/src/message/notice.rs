@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use skein_data::{Key, SlotRange, WaiterId};
 
-use crate::TxnId;
+use crate::{TxnId, Watermark};
 
 /// A leader's advice to a delegate. No outcome depends on it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,6 +33,17 @@ pub enum Notice {
     /// The leader ignores this transaction's part, which a horizon covers. That horizon may never commit, and the leader may have been
     /// deposed, so this says nothing of the outcome.
     Released(TxnId),
+    /// For the delegate's next [optimistic reads](crate::Request::OptimisticRead). Since level 4.
+    Watermark(Watermark),
+    /// Such a read has failed, for its keys may have been written since its watermark. Since level 4.
+    Changed {
+        /// The read.
+        id: TxnId,
+        /// The present one.
+        watermark: Watermark,
+        /// A key whose write is still under way, by its [index](skein_data::Part::key) in the part.
+        being_written: Option<u32>,
+    },
 }
 
 /// A leader's warning that a request waits, or would wait, too long for one of its keys.

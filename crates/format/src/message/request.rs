@@ -53,6 +53,19 @@ pub enum Request {
     AskMoves(TxnId),
     /// The answer to `AskMoves`.
     Moves(TxnId, Box<MapChanges>),
+    /// From the delegate: evaluate this part of a read of several shards, unless its keys have been written since. Since level 4.
+    OptimisticRead(TxnId, Arc<PreparedPart>, Watermark),
+}
+
+/// A point in one leader's deliveries. The default is no leader's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Watermark {
+    /// Stands for that leadership.
+    pub term: u64,
+    /// How many it had made.
+    pub deliveries: u64,
+    /// The shard's time then.
+    pub time_ms: u64,
 }
 
 /// A blocked client waits at a key, or does so no longer.
@@ -106,9 +119,18 @@ pub enum TurnStep {
 }
 
 impl Request {
+    /// The part that it carries, if any.
+    #[inline]
+    pub fn part(&self) -> Option<&Arc<PreparedPart>> {
+        match self {
+            Self::Part { part, .. } | Self::Read(_, part) | Self::OptimisticRead(_, part, _) => Some(part),
+            _ => None,
+        }
+    }
+
     /// Whether it carries a [sparse](PreparedPart::is_sparse) part.
     pub fn is_sparse(&self) -> bool {
-        matches!(self, Self::Part { part, .. } | Self::Read(_, part) if part.is_sparse())
+        self.part().is_some_and(|part| part.is_sparse())
     }
 }
 

@@ -10,7 +10,9 @@
 mod continuations;
 mod direct;
 mod fates;
+mod full_shards;
 mod hot_keys;
+mod optimistic;
 mod outcomes;
 mod outdated;
 mod quotas;
@@ -29,12 +31,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skein_data::script::{RunKind, Turn, has_read_time};
-use skein_data::{Answer, Map, Part, ShardId, Verdict, Walk};
-use smallvec::{SmallVec, smallvec};
+use skein_data::{Answer, Map, ShardId, Verdict, Walk};
+use smallvec::SmallVec;
 
 use self::continuations::{Postponed, Reaping, Requester};
 use self::direct::Direct;
 use self::hot_keys::{HotKeys, KeyClass};
+use self::optimistic::{BusyKeys, Optimistic, Watermarks};
 use self::quotas::{Footprint, Quotas};
 use self::shard_windows::ShardWindows;
 use self::turns::Lines;
@@ -69,6 +72,8 @@ pub(crate) struct Delegate {
     /// None of their requests arrived before this.
     oldest_us: u64,
     direct: Direct,
+    pub watermarks: Watermarks,
+    busy_keys: BusyKeys,
     windows: ShardWindows,
     hot_keys: HotKeys,
     resends: resends::Resends,
@@ -115,6 +120,9 @@ struct Job {
     /// No other command of its client waits behind it.
     is_last: bool,
     is_witnessed: bool,
+    /// Set if its latest attempt is an [`optimistic`] read.
+    optimistic: Option<Box<Optimistic>>,
+    failed_optimistic: u8,
     /// When it reached this node.
     arrived_us: u64,
     /// After this time it is refused, unless an attempt is in flight.
@@ -201,6 +209,8 @@ impl Job {
             footprint,
             is_last,
             is_witnessed: request.is_witnessed && request.script_run.is_none(),
+            optimistic: None,
+            failed_optimistic: 0,
             arrived_us,
             deadline_us,
             not_before_us: 0,
@@ -218,7 +228,12 @@ impl Job {
         }
     }
 
-    /// A read of one shard needs no place in the log. A read of several is a transaction like any other.
+    /// Whether its latest attempt has a place in the log.
+    fn is_logged(&self) -> bool {
+        !self.is_read() && self.optimistic.is_none()
+    }
+
+    /// Whether it is a read of one shard, which never has.
     fn is_read(&self) -> bool {
         !self.writes && self.parts.len() == 1 && !self.parts[0].1.is_cross_shard_read
     }
@@ -269,43 +284,6 @@ impl Job {
         self.is_harmless() || self.shards().filter(|&shard| !is_ready(shard)).count() == 0
     }
 
-    /// Lets the next attempt have a verdict of `bytes` from `shard`, and a little more, since its data may grow meanwhile.
-    fn announce_reply(&mut self, shard: ShardId, bytes: u32) {
-        let Some((_, part)) = self.parts.iter().find(|(other, _)| *other == shard) else { return };
-        let more_bytes = (bytes + bytes / 8).saturating_sub(part.announced.own_bytes);
-        for (other, part) in &mut self.parts {
-            let announced = &mut Arc::make_mut(part).announced;
-            let total_bytes =
-                if *other == shard { &mut announced.own_bytes } else { &mut announced.others_bytes };
-            *total_bytes = total_bytes.saturating_add(more_bytes);
-        }
-    }
-
-    /// Fails with a full shard that would reject the request. If its token is on such a shard, it may have been
-    /// answered before, so it becomes a read of that token instead.
-    fn fit_full_shards(&mut self, directory: &Directory, cx: &Context) -> Result<(), ShardId> {
-        let full = || self.parts.iter().filter(|(shard, _)| directory.is_full(*shard, cx));
-        // Only an attempt shows whether a part that adds no data would fit.
-        let may_fit = |part: &PreparedPart| self.is_read() || (self.refusals == 0 && part.adds_no_data());
-        let refusing = full().find(|(_, part)| !may_fit(part) && !part.is_allowed_when_full());
-        let Some(&(refusing, _)) = refusing else { return Ok(()) };
-        if !full().any(|(_, part)| part.token.is_some()) {
-            return Err(refusing);
-        }
-        self.become_read_of_token();
-        Ok(())
-    }
-
-    /// Returns false, and changes nothing, if it has no token.
-    fn become_read_of_token(&mut self) -> bool {
-        let Some((shard, part)) = self.parts.iter().find(|(_, part)| part.token.is_some()) else {
-            return false;
-        };
-        let lookup = (*shard, Arc::new(Part { token: part.token.clone(), ..Part::default() }.into()));
-        (self.parts, self.writes) = (smallvec![lookup], false);
-        true
-    }
-
     /// What the leader of its part `at` is asked in the attempt `id`.
     #[inline]
     fn request(
@@ -319,6 +297,9 @@ impl Job {
         let (shard, part) = self.parts[at].clone();
         if self.is_read() {
             return Request::Read(id, part);
+        }
+        if let Some(optimistic) = &self.optimistic {
+            return Request::OptimisticRead(id, part, optimistic.watermarks[at]);
         }
         let (destinations, limit) = (self.shards().collect(), self.time_limit(shard, directory, cx));
         Request::Part { id, destinations, part, origin, limit }
@@ -359,7 +340,11 @@ impl Attempt {
     /// Sends the part of `only` that shard, or else all parts.
     fn send(&mut self, id: TxnId, only: Option<ShardId>, directory: &mut Directory, cx: &mut Context) {
         for (at, (shard, copies)) in self.job.shards().zip(&mut self.copies).enumerate() {
-            if only.is_some_and(|only| only != shard) || directory.suspected_us(shard, cx).is_some() {
+            let has_answered = self.job.optimistic.as_ref().is_some_and(|it| !it.awaited.contains(&shard));
+            if has_answered
+                || only.is_some_and(|only| only != shard)
+                || directory.suspected_us(shard, cx).is_some()
+            {
                 continue;
             }
             // Only the first copy may be accepted by any origin. Later ones can only get the first one's status.
@@ -454,12 +439,15 @@ impl Delegate {
     ) {
         let id = self.id(self.next_sequence, cx);
         self.next_sequence += 1;
+        let is_optimistic =
+            job.may_be_optimistic(cx) && hot_keys.is_empty() && !self.busy_keys.are_read_by(&job, cx);
+        job.optimistic = is_optimistic.then(|| self.watermarks.for_attempt(&job));
         cx.trace(|| job.sent_as(id));
         if cx.tracer.samples(id) && matches!(job.requester, Requester::Client(_)) {
             cx.tracer.begin(
                 id,
                 job.shards().collect(),
-                job.is_read(),
+                !job.is_logged(),
                 cx.now_us - job.arrived_us,
                 cx.monotonic_us,
             );
@@ -587,6 +575,7 @@ impl Delegate {
         if cx.now_us >= self.release_us || self.unreleased >= cx.settings.limits.forget_batch {
             (self.release_us, self.unreleased) = (cx.now_us + cx.timing.forget_us, 0);
             self.has_large_unreleased = false;
+            self.busy_keys.sweep(cx);
             self.end_unanswerable(cx);
             self.release(directory, cx);
             self.renew_snapshots(directory, cx);

@@ -42,7 +42,9 @@ impl Delegate {
     /// A shard ignores this id, because it has been released. If its attempt is still in flight, another process has done that: a later
     /// one, or one of a history that was rolled back. Its horizon would cover the next ids too, so those get an issuer of their own.
     pub fn on_released(&mut self, id: TxnId, cx: &mut Context) {
-        let Some(attempt) = self.attempt_mut(id, cx).filter(|attempt| !attempt.job.is_read()) else { return };
+        let Some(attempt) = self.attempt_mut(id, cx).filter(|attempt| attempt.job.is_logged()) else {
+            return;
+        };
         let (is_harmless, requester) = (attempt.job.is_harmless(), &attempt.job.requester);
         if is_harmless {
             let job = self.finish(id, None, cx);
@@ -58,7 +60,7 @@ impl Delegate {
         let next = self.id(self.next_sequence, cx);
         let reachable = self.to_release.extract_if(.., |&shard| directory.suspected_us(shard, cx).is_none());
         let mut awaited: BTreeMap<_, _> = reachable.map(|shard| (shard, Vec::new())).collect();
-        for (sequence, job) in self.in_flight().filter(|(_, job)| !job.is_read()) {
+        for (sequence, job) in self.in_flight().filter(|(_, job)| job.is_logged()) {
             job.shards().for_each(|it| _ = awaited.entry(it).and_modify(|list| list.push(sequence)));
         }
         for (shard, mut awaited) in awaited {

@@ -39,8 +39,9 @@ impl Scheduler {
             }
             Request::Read(id, part) if self.turns.is_empty() => {
                 self.throttle.charge(RECORD_COST_BYTES, env.cx);
-                let read =
-                    self.fetching_for(id, store, env, |it, env| it.reader().on_read(id, part, store, env))?;
+                let read = self.fetching_for(id, store, env, |it, env| {
+                    it.reader().on_read(id, part, None, store, env)
+                })?;
                 if is_witnessed && read.is_settled && read.bytes <= most_bytes {
                     return Some(Provisional::Witnessed {
                         term: env.group.term(env.cx),

@@ -22,6 +22,7 @@ use foldhash::fast::FixedState;
 
 use skein_data::limits::CHEAP_COST_BYTES;
 use skein_data::{Databases, Key, Misses, Part, Record, Value, View, Warm, Write};
+use skein_multicast::{Since, WriteHistory};
 use smallvec::SmallVec;
 
 use super::dense_slab::DenseSlab;
@@ -53,6 +54,7 @@ pub(super) struct Overlay {
     /// For each of the last few prunes, the applied index of the oldest prefetch that has come since. The latest is first.
     oldest_fetches: [Index; FETCH_PRUNES],
     reloads: u64,
+    pub history: WriteHistory,
 }
 
 #[derive(Clone, Debug)]
@@ -107,6 +109,7 @@ impl Overlay {
             complete_after: start,
             oldest_fetches: [Index::MAX; FETCH_PRUNES],
             reloads: 0,
+            history: WriteHistory::default(),
         }
     }
 
@@ -165,6 +168,11 @@ impl Overlay {
             self.by_key.insert(hash, row.try_into().unwrap_or(u32::MAX));
             row
         })
+    }
+
+    /// The block that must commit before the row's record is certain.
+    pub fn rests_on(&self, row: RowId) -> Index {
+        self.rows[row].rests_on
     }
 
     pub fn key(&self, row: RowId) -> &Key {
@@ -262,6 +270,7 @@ impl Overlay {
             let row = self.row(key);
             self.written.push_back((index, row));
         }
+        self.history.on_delivered(self.written.range(first..).map(|&(_, row)| self.rows[row].hash));
         for (&(_, row), (_, record)) in self.written.range(first..).zip(writes) {
             let row = &mut self.rows[row];
             (row.pins, row.record, row.written_in) = (row.pins + 1, OnceCell::from(record), index);
@@ -272,6 +281,7 @@ impl Overlay {
     }
 
     fn flush(&mut self, flushed: Databases, index: Index) {
+        self.history.on_any_changed();
         self.flushed.retain(|(earlier, _)| *earlier != flushed);
         self.flushed.push((flushed, index));
         for row in self.rows.iter_mut().filter(|row| flushed.empties(row.key.section())) {
@@ -284,6 +294,7 @@ impl Overlay {
         self.complete_after = self.complete_after.max(index);
         self.flushed.retain(|(_, flushed)| *flushed > index);
         self.reloads += 1;
+        self.history.on_any_changed();
         // The record of the last flush may have come along, unless the overlay has a write that the store lacks.
         let flush = (self.last_written() <= index).then(|| Key::all().deletion());
         let is_in_runs = |slot| {
@@ -348,6 +359,8 @@ impl Overlay {
             overlay: self,
             store,
             located: None,
+            since: None,
+            has_changed: false.into(),
             rests_on: self.all_rest_on.into(),
             written_in: self.flushed.last().map_or(0, |(_, index)| *index).into(),
         }
@@ -359,6 +372,8 @@ pub(super) struct Layered<'a, V> {
     overlay: &'a Overlay,
     store: &'a V,
     located: Option<&'a Located<'a>>,
+    since: Option<Since>,
+    has_changed: Cell<bool>,
     rests_on: Cell<Index>,
     written_in: Cell<Index>,
 }
@@ -367,6 +382,16 @@ impl<'a, V> Layered<'a, V> {
     /// The same view, which is quicker for this part.
     pub fn for_part(self, located: &'a Located) -> Self {
         Self { located: Some(located), ..self }
+    }
+
+    /// The same view, which notes whether it shows any record that was written `since`.
+    pub fn watching(self, since: Option<Since>) -> Self {
+        Self { since, ..self }
+    }
+
+    /// See [`watching`](Self::watching).
+    pub fn has_changed(&self) -> bool {
+        self.has_changed.get()
     }
 
     pub fn overlay(&self) -> &Overlay {
@@ -393,6 +418,9 @@ impl<V: View> Layered<'_, V> {
     /// The key's record in the overlay, or `None` if the store must be asked.
     #[inline]
     fn shadowed(&self, key: &Key) -> Option<Option<Record>> {
+        if self.since.is_some_and(|since| self.overlay.history.has_written(self.overlay.hash(key), since)) {
+            self.has_changed.set(true);
+        }
         let row = self.located.map_or_else(|| self.overlay.find(key), |it| it.row(key, self.overlay));
         let Some(row) = row else { return self.overlay.hides(key).then_some(None) };
         self.rests_on.update(|index| index.max(self.overlay.rows[row].rests_on));

@@ -16,17 +16,20 @@
 //! A majority confirms the leadership (read index) *after* the evaluation. The other order would be wrong: a deposed
 //! leader goes on learning outcomes from other shards, so its data may be a state that never existed. Only a **settled** read may be
 //! left to its client's [witnesses](skein_multicast::Tally), who speak in any order.
+//!
+//! A part of an [optimistic read](skein_multicast::WriteHistory) of several shards is served alike, but fails where another would wait.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use skein_data::{Claim, Key, Map, ShardId, Timestamp, Verdict, View, run_within};
+use skein_data::{Claim, Key, Map, ShardId, Timestamp, TokenWindow, Verdict, View, run_within};
+use skein_multicast::Since;
 
 use super::flow::{Backpressure, Objection, PartCosts};
 use super::overlay::Located;
-use super::{Env, LockId, Owner, Reader, Throttle, queues};
+use super::{Env, LockId, Overlay, Owner, Reader, Throttle, Timekeeper, queues};
 use crate::context::Context;
-use crate::{Index, Mark, Message, PreparedPart, Request, TxnId};
+use crate::{Index, Mark, Message, Notice, PreparedPart, Request, TxnId, Watermark};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
@@ -53,6 +56,8 @@ pub(super) struct Evaluated {
     pub needs: Index,
     /// Its result follows from the committed log alone, whatever the time.
     pub is_settled: bool,
+    /// It is optimistic, and its delegate should get a later watermark.
+    is_behind: bool,
 }
 
 /// A read, with its time of arrival.
@@ -81,7 +86,7 @@ impl Reads {
         }
         let bytes = verdict.size_bytes() as u64;
         self.count_answer(bytes, throttle, env.cx);
-        self.confirmed.push(Evaluated { id, verdict, bytes, needs, is_settled: false });
+        self.confirmed.push(Evaluated { id, verdict, bytes, needs, is_settled: false, is_behind: false });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -114,12 +119,17 @@ impl Reads {
     }
 }
 
+fn watermark_of(overlay: &Overlay, timekeeper: &mut Timekeeper, env: &mut Env) -> Watermark {
+    overlay.history.watermark(env.group.term(env.cx), timekeeper.window(env.cx).now_ms)
+}
+
 impl Reader<'_> {
     /// If it can be evaluated at once, returns it. The caller must then see to its confirmation and its answer.
     pub(super) fn on_read(
         &mut self,
         id: TxnId,
         part: Arc<PreparedPart>,
+        watermark: Option<Watermark>,
         store: &impl View,
         env: &mut Env,
     ) -> Option<Evaluated> {
@@ -133,19 +143,44 @@ impl Reader<'_> {
         }
         let handling_bytes = part.handling_bytes();
         if handling_bytes > self.throttle.allowance(env) {
-            self.defer_read(id, part, env);
+            self.defer_read(id, part, watermark, env);
             return None;
+        }
+        if let Some(watermark) = watermark {
+            return self.on_optimistic_read(id, &part, watermark, store, env);
         }
         let located = self.overlay.locate(&part);
         let rows = || located.rows().take(part.steps.len());
         rows().flatten().for_each(|row| self.conflicts.note_read(row, env.cx));
         if !rows().any(|row| self.conflicts.delays_reads(row)) {
-            return self.evaluate_at(id, &part, &located, store, env);
+            return self.evaluate_at(id, &part, &located, None, store, env);
         }
         drop(located);
         self.throttle.charge(handling_bytes, env.cx);
         self.queue_read(id, part, store, env);
         None
+    }
+
+    fn on_optimistic_read(
+        &mut self,
+        id: TxnId,
+        part: &Arc<PreparedPart>,
+        watermark: Watermark,
+        store: &impl View,
+        env: &mut Env,
+    ) -> Option<Evaluated> {
+        let since = self.overlay.history.admit(watermark, env.group.term(env.cx));
+        let located = self.overlay.locate(part);
+        let is_uncommitted = |row| self.overlay.rests_on(row) > env.group.commit();
+        let is_being_written = |row| self.conflicts.delays_reads(row) || row.is_some_and(is_uncommitted);
+        let being_written = located.rows().position(is_being_written).map(|at| at as u32);
+        let Some(since) = since.filter(|_| being_written.is_none()) else {
+            self.throttle.charge(part.handling_bytes(), env.cx);
+            let watermark = watermark_of(self.overlay, self.timekeeper, env);
+            env.cx.send(id.delegate, Notice::Changed { id, watermark, being_written });
+            return None;
+        };
+        self.evaluate_at(id, part, &located, Some((watermark, since)), store, env)
     }
 
     /// Has a read wait for the writers of its keys.
@@ -235,14 +270,24 @@ impl Reader<'_> {
     }
 
     /// Queues a read at the throttle. It starts over when it is served, because there may be new writers by then.
-    fn defer_read(&mut self, id: TxnId, part: Arc<PreparedPart>, env: &mut Env) {
+    fn defer_read(
+        &mut self,
+        id: TxnId,
+        part: Arc<PreparedPart>,
+        watermark: Option<Watermark>,
+        env: &mut Env,
+    ) {
         if self.throttle.has_room(env.cx) {
-            self.throttle.defer(id, Some(Request::Read(id, part)), false, env.cx);
+            let request = match watermark {
+                Some(watermark) => Request::OptimisticRead(id, part, watermark),
+                None => Request::Read(id, part),
+            };
+            self.throttle.defer(id, Some(request), false, env.cx);
         }
     }
 
     pub(super) fn evaluate(&mut self, id: TxnId, part: Arc<PreparedPart>, store: &impl View, env: &mut Env) {
-        let read = self.evaluate_at(id, &part, &self.overlay.locate(&part), store, env);
+        let read = self.evaluate_at(id, &part, &self.overlay.locate(&part), None, store, env);
         self.reads.keep(read, self.throttle, env);
     }
 
@@ -251,9 +296,11 @@ impl Reader<'_> {
         id: TxnId,
         part: &Arc<PreparedPart>,
         located: &Located,
+        optimistic: Option<(Watermark, Since)>,
         store: &impl View,
         env: &mut Env,
     ) -> Option<Evaluated> {
+        let (watermark, since) = optimistic.unzip();
         if let Err(Objection { notice, .. }) = self.slots.screen(id, part, env.cx) {
             notice.into_iter().for_each(|notice| env.cx.send(id.delegate, notice));
             self.reads.answer_once_committed(id, Verdict::Moved, 0, self.throttle, env);
@@ -262,31 +309,42 @@ impl Reader<'_> {
         if let Some((verdict, needs)) = self.missed_entries.answer(part, env.cx) {
             let bytes = verdict.size_bytes() as u64;
             if bytes > self.throttle.allowance(env) {
-                self.defer_read(id, part.clone(), env);
+                self.defer_read(id, part.clone(), watermark, env);
                 return None;
             }
             self.throttle.charge(bytes, env.cx);
-            return Some(Evaluated { id, verdict, bytes, needs, is_settled: false });
+            return Some(Evaluated { id, verdict, bytes, needs, is_settled: false, is_behind: false });
         }
-        let window = self.timekeeper.window(env.cx);
+        let present = self.timekeeper.window(env.cx);
+        let earliest_ms = watermark.filter(|_| part.shows_time().is_some()).map(|it| it.time_ms);
+        let window = TokenWindow { now_ms: earliest_ms.unwrap_or(present.now_ms), ..present };
         let budget = env.cx.settings.limits.budget(self.throttle.allowance(env));
         let store = self.overlay.shortcut(part, store);
-        let view = self.overlay.over(&store).for_part(located);
+        let view = self.overlay.over(&store).for_part(located).watching(since);
         let run = run_within(budget, part, window, Timestamp::default(), &view);
         // A large answer earns a pause. If it could be given during one, a stream of them would never let that end.
         let Some(run) = run.filter(|run| run.verdict.size_bytes() as u64 <= budget.allowance_bytes) else {
             self.throttle.charge_attempt(env.cx);
-            self.defer_read(id, part.clone(), env);
+            self.defer_read(id, part.clone(), watermark, env);
             return None;
         };
         self.throttle.charge_run(part.run_bytes(&run).max(part.handling_bytes()), part, &run, env.cx);
+        let mut is_behind = false;
+        if let Some(given) = watermark {
+            let watermark = watermark_of(self.overlay, self.timekeeper, env);
+            if view.has_changed() || earliest_ms.is_some() && run.true_until_ms <= present.now_ms {
+                env.cx.send(id.delegate, Notice::Changed { id, watermark, being_written: None });
+                return None;
+            }
+            is_behind = given.deliveries < watermark.deliveries || earliest_ms.is_some();
+        }
         let is_timeless = matches!(run.verdict, Verdict::Yes(_)) && !run.depends_on_time();
         let is_settled = is_timeless && view.written_in().max(self.slots.index) <= env.group.commit();
         let verdict = run.verdict;
         let bytes = verdict.size_bytes() as u64;
         env.cx.tracer.on_evaluated(id, None, env.cx.monotonic_us);
         let needs = view.rests_on();
-        Some(Evaluated { id, verdict, bytes, needs, is_settled })
+        Some(Evaluated { id, verdict, bytes, needs, is_settled, is_behind })
     }
 
     pub(super) fn answer_confirmed_reads(&mut self, env: &mut Env) {
@@ -295,7 +353,14 @@ impl Reader<'_> {
         while let Some((_, read)) = evaluated.pop_front_if(|(needed, _)| *needed <= read_round) {
             confirmed.push(read);
         }
-        for Evaluated { id, verdict, bytes, .. } in confirmed.extract_if(.., |read| read.needs <= commit) {
+        let mut told = BTreeSet::new();
+        for Evaluated { id, verdict, bytes, is_behind, .. } in
+            confirmed.extract_if(.., |read| read.needs <= commit)
+        {
+            if is_behind && told.insert(id.delegate) {
+                let watermark = watermark_of(self.overlay, self.timekeeper, env);
+                env.cx.send(id.delegate, Notice::Watermark(watermark));
+            }
             *answer_bytes -= bytes;
             self.throttle.on_answered(bytes, env.cx);
             env.group.send_as_leader(id.delegate, Message::ReadReply(id, verdict), env.cx);

@@ -64,9 +64,7 @@ pub(super) fn warm_backlog(queue: &Lanes<(NodeId, Request)>, scheduler: &Schedul
         return;
     }
     for depth in 0..Prepared::DEPTHS {
-        if let Some((_, Request::Part { part, .. } | Request::Read(_, part))) =
-            queue.peek(Prepared::DEPTHS - 1 - depth)
-        {
+        if let Some(part) = queue.peek(Prepared::DEPTHS - 1 - depth).and_then(|(_, it)| it.part()) {
             match depth {
                 0 => warm_shared(part),
                 1 => part.warm_contents(Warm::ToRead),

@@ -174,8 +174,9 @@ impl Replica {
             }
             Notice::NoMajority => {}
             Notice::ShardFull => self.directory.hear_full(from.shard, cx),
-            Notice::ExceedsMargin(id) => self.delegate.on_margin_exceeded(id, from.shard, cx),
-            Notice::LargeReply(id, bytes) => self.delegate.on_large_reply(id, from.shard, bytes, cx),
+            Notice::ExceedsMargin(id) | Notice::LargeReply(id, _) | Notice::Outdated(id) => {
+                self.delegate.on_objection(id, from.shard, &notice, cx)
+            }
             Notice::Turn(key, request) => self.delegate.on_turn(from, key, request, &mut self.directory, cx),
             Notice::Polled(polled) => {
                 self.directory.hear(from);
@@ -188,11 +189,16 @@ impl Replica {
                 self.directory.hear(from);
                 self.waiters.on_ready(waiters, cx);
             }
-            Notice::Outdated(id) => self.delegate.on_outdated(id, from.shard, cx),
             Notice::Moved(id, hints) => self.delegate.on_moved(id, &hints, cx),
             Notice::Contended(id, contention) => {
                 self.directory.hear(from);
                 self.delegate.on_contended(id, from.shard, contention, cx);
+            }
+            Notice::Watermark(watermark) => self.delegate.watermarks.hear(from.shard, watermark),
+            Notice::Changed { id, watermark, being_written } => {
+                self.directory.hear(from);
+                self.delegate.watermarks.hear(from.shard, watermark);
+                self.delegate.on_changed(id, from.shard, being_written, cx);
             }
             Notice::Released(id) => self.delegate.on_released(id, cx),
             Notice::AskRelease(id) => {
@@ -260,7 +266,8 @@ impl Replica {
         self.directory.hear_request(from, cx);
         // A serving leader empties this queue before it next sleeps, and delegates' windows bound the writes
         // in it. They do not bound reads, because a delegate gives those up and sends new ones.
-        let is_bounded = self.scheduler.is_some() && !matches!(request, Request::Read(..));
+        let is_bounded =
+            self.scheduler.is_some() && !matches!(request, Request::Read(..) | Request::OptimisticRead(..));
         if is_bounded || self.leader_queue.len() < 2 * cx.settings.limits.open {
             let is_sparse = request.is_sparse();
             self.leader_queue.push((from, request), is_sparse);

@@ -15,7 +15,7 @@
 
 use super::sites::{Least, Sites};
 use crate::time::Backoff;
-use crate::{GroupMessage, MAX_REPLICAS, Message, NodeId, Request, Settings, Timing};
+use crate::{GroupMessage, MAX_REPLICAS, Message, NodeId, Settings, Timing};
 
 const HEARTBEATS_PER_PING: u64 = 4;
 
@@ -107,10 +107,8 @@ impl Measurements {
         settings: &Settings,
     ) -> Option<Message> {
         let (pings, base) = (&mut self.pings, &settings.timing);
-        let is_carrier = matches!(
-            message,
-            Message::Group(..) | Message::Ack(_) | Message::Request(Request::Part { .. } | Request::Read(..))
-        );
+        let is_carrier = matches!(message, Message::Group(..) | Message::Ack(_))
+            || matches!(message, Message::Request(it) if it.part().is_some());
         let follower =
             matches!(message, Message::Group(_, GroupMessage::Append(_))).then_some(usize::from(to.replica));
         if !settings.geography.0.is_empty() && is_carrier && !matches!(message, Message::Group(..)) {

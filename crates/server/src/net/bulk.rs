@@ -67,7 +67,9 @@ enum Subject {
 impl Subject {
     fn of(message: &Message) -> Self {
         match message {
-            Message::Request(Request::Part { id, .. } | Request::Read(id, _)) => Self::Request(*id),
+            Message::Request(
+                Request::Part { id, .. } | Request::Read(id, _) | Request::OptimisticRead(id, ..),
+            ) => Self::Request(*id),
             Message::ReadReply(id, _) => Self::Reply(*id),
             Message::Evidence(Evidence::Vote(vote)) => Self::Vote(vote.id, vote.ballot, vote.timestamp),
             Message::Evidence(Evidence::Outcome(id, _)) => Self::Outcome(*id),

@@ -295,6 +295,7 @@ fn named_in(message: &Message) -> &[TxnId] {
         | Message::Notice(Notice::LargeReply(id, _) | Notice::Contended(id, _) | Notice::Moved(id, _)) => id,
         Message::Request(Request::Part { id, .. } | Request::Read(id, _)) => id,
         Message::Request(Request::QueryStatus(id) | Request::TooOld(id) | Request::Arriving(id)) => id,
+        Message::Request(Request::OptimisticRead(id, ..)) | Message::Notice(Notice::Changed { id, .. }) => id,
         Message::Request(Request::AskMoves(id) | Request::Moves(id, _)) => id,
         Message::Request(Request::KeepKeys(id, _)) | Message::Notice(Notice::Released(id)) => id,
         Message::Request(Request::AskEnded(ids) | Request::Ended(ids)) => return ids,

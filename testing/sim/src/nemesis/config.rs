@@ -19,7 +19,7 @@ pub(super) const KEEP_TOKENS_LONG_MS: u64 = 50 * 60_000;
 /// More than any request costs but those that are made to come near it.
 pub(super) const LOW_COST_LIMIT_BYTES: u64 = 20_000;
 
-pub(super) fn settings(tick_us: u64, rng: &mut Rng) -> Settings {
+pub(super) fn settings(seed: u64, tick_us: u64, rng: &mut Rng) -> Settings {
     let slots = SlotMap::even(rng.pick(&[1, 2, 2, 2, 2, 2, 3, 3, 3, 4]));
     let keep_ticks = rng.pick(&[20, 60]);
     Settings {
@@ -29,7 +29,7 @@ pub(super) fn settings(tick_us: u64, rng: &mut Rng) -> Settings {
         // It is capped once the number of replicas is final.
         rollback_tolerance: rng.pick(&[0, 1, 1, 2]),
         timing: timing(tick_us, rng),
-        limits: limits(rng),
+        limits: limits(seed, rng),
         run_scripts: rng.percent(90).then_some(skein_commands::script::rerun),
         ..Settings::new(slots, rng.pick(&[1, 3, 3, 3, 3, 3, 3, 3, 3, 3, 3, 5]))
     }
@@ -104,12 +104,13 @@ fn timing(tick_us: u64, rng: &mut Rng) -> Timing {
     }
 }
 
-fn limits(rng: &mut Rng) -> Limits {
+fn limits(seed: u64, rng: &mut Rng) -> Limits {
     Limits {
         requests: rng.pick(&[2, 100, 100, 100]),
         request_bytes: rng.pick(&[500, 1 << 20, 1 << 20, 1 << 20]),
         held: 3,
         least_window: 2,
+        optimistic_attempts: if seed % 5 == 1 { 0 } else { 2 },
         open: rng.pick(&[2, 6, 40, 40]),
         forget_batch: 4,
         expired_at_once: 256,

@@ -206,7 +206,7 @@ impl Nemesis {
             Disks::Real => &[config::USUAL_TIMERS_TICK_US, 20_000, 20_000, 50_000, 100_000],
         });
         let (mut settings, mut conditions) =
-            (config::settings(tick_us, &mut rng), config::conditions(tick_us, &mut rng));
+            (config::settings(seed, tick_us, &mut rng), config::conditions(tick_us, &mut rng));
         let theme = theme.for_seed(seed);
         // As on a crowded machine. Such long rounds leave fewer spans of lifetimes to check, so those get them in every other 4,096 seeds.
         if seed.is_multiple_of(3) && (theme != Theme::Lifetimes || seed & 4_096 != 0) {

@@ -8,7 +8,7 @@ use std::fmt;
 
 use skein_data::Map;
 use skein_data::limits::CHEAP_COST_BYTES;
-use skein_protocol::{Block, Effect, GroupMessage, Message, NodeId, Request, TURN_REQUESTS};
+use skein_protocol::{Block, Effect, GroupMessage, Message, NodeId, TURN_REQUESTS};
 
 const TURN_NS: u64 = 2_000;
 /// A system call and the network stack, for each peer that a turn reads from or writes to.
@@ -94,8 +94,7 @@ impl Work {
             Some((_, read)) => *read += bytes,
             None => self.senders.push((from, bytes)),
         }
-        self.parts +=
-            u64::from(matches!(message, Message::Request(Request::Part { .. } | Request::Read(..))));
+        self.parts += u64::from(matches!(message, Message::Request(request) if request.part().is_some()));
         true
     }
 

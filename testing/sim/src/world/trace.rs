@@ -304,14 +304,9 @@ pub(super) fn message(message: &Message) -> String {
         Message::Evidence(Evidence::Proposal(bid)) => {
             format!("proposal {:?} for {:?}, in {}@{:?}", bid.timestamp, bid.id, bid.index, bid.ballot)
         }
-        Message::Evidence(Evidence::Vote(vote)) => {
-            format!(
-                "vote on {:?} at {:?} under {:?}: {}",
-                vote.id,
-                vote.timestamp,
-                vote.ballot,
-                verdict(&vote.verdict)
-            )
+        Message::Evidence(Evidence::Vote(it)) => {
+            let said = verdict(&it.verdict);
+            format!("vote on {:?} at {:?} under {:?}: {}", it.id, it.timestamp, it.ballot, said)
         }
         Message::Evidence(Evidence::Locked(id, ballot, timestamp, dating, offer)) => {
             let offer =
@@ -328,6 +323,7 @@ pub(super) fn message(message: &Message) -> String {
         Message::Evidence(Evidence::Outcome(id, told)) => format!("outcome of {id:?}: {}", outcome(told)),
         Message::Request(Request::Part { id, .. }) => format!("part of {id:?}"),
         Message::Request(Request::Read(id, _)) => format!("read {id:?}"),
+        Message::Request(Request::OptimisticRead(id, ..)) => format!("optimistic read {id:?}"),
         Message::Request(other) => format!("{other:?}"),
         Message::Parcel(parcel) => {
             let contents = Vec::from_iter(parcel.messages().map(|it| self::message(&it)));

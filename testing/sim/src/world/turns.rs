@@ -47,8 +47,12 @@ impl World {
             return Ok(());
         }
         let mut needs_warming = false;
-        if let Input::Message(_, Message::Request(Request::Part { part, .. } | Request::Read(_, part))) =
-            &mut input
+        if let Input::Message(
+            _,
+            Message::Request(
+                Request::Part { part, .. } | Request::Read(_, part) | Request::OptimisticRead(_, part, _),
+            ),
+        ) = &mut input
         {
             // What was fetched does not cross a real network.
             *part = Arc::new(part.as_received());

@@ -1,7 +1,7 @@
 //! What has become known in one run, and whether it all fits together.
 
 use skein_data::{Answer, Output, Timestamp};
-use skein_protocol::{Event, Outcome, Refusal, Ticket, TxnId};
+use skein_protocol::{Event, NodeId, Outcome, Refusal, Ticket, TxnId};
 
 use crate::node::fingerprint;
 
@@ -14,6 +14,8 @@ pub struct Facts {
     pub lengths: [Option<[i64; 2]>; 2],
     /// The second was asked for after the first had been answered.
     pub in_sequence: bool,
+    /// The second only reads, at this delegate.
+    reader: Option<NodeId>,
     pub disagreement: bool,
     /// A client got anything but a commit.
     pub surprise: bool,
@@ -31,11 +33,17 @@ fn agrees<T: PartialEq>(known: &mut Vec<(TxnId, T)>, id: TxnId, value: T) -> boo
 }
 
 impl Facts {
+    pub fn with_reader(delegate: NodeId) -> Self {
+        Self { reader: Some(delegate), ..Self::default() }
+    }
+
     pub fn on_event(&mut self, event: &Event) {
         self.disagreement |= !match event {
             Event::Final(id, timestamp) | Event::Delivered(id, timestamp) => {
                 agrees(&mut self.timestamps, *id, *timestamp)
             }
+            // A shard may give up a read that others decide.
+            Event::Learned(id, Outcome::Refused) if Some(id.delegate) == self.reader => true,
             Event::Learned(id, outcome) => agrees(&mut self.outcomes, *id, fingerprint(outcome)),
             _ => true,
         };
@@ -67,6 +75,7 @@ impl Facts {
                 .zip(order)
                 .all(|(lengths, place)| lengths.is_none_or(|both| both == [place; 2]))
         };
-        !self.surprise && (fits([1, 2]) || (fits([2, 1]) && !self.in_sequence))
+        let [in_order, reversed] = if self.reader.is_some() { [[1, 1], [1, 0]] } else { [[1, 2], [2, 1]] };
+        !self.surprise && (fits(in_order) || (fits(reversed) && !self.in_sequence))
     }
 }

@@ -17,6 +17,8 @@
 //! In `no_revision`, the script writes to the other shard's key too, so the outcome carries that shard's new part.
 //! In `no_loan` it reads that key as well, so that shard lends its record. Two such scripts form a chain in both.
 //!
+//! In `no_course_gives_an_optimistic_read`, the second request only reads both keys, from a node that has watermarks of both leaders.
+//!
 //! In the last, a client also reads at the doomed leader, and asks a follower as its witness, each at any point. That leader may be cut off
 //! from everybody, and there is one stall less.
 //!
@@ -54,6 +56,8 @@ const MAX_TICKS: u8 = 30;
 /// The nodes are numbered s0a, s0b, s0c, s1a, s1b, s1c.
 const DOOMED: usize = 3;
 const DELEGATES: [usize; 2] = [1, 0];
+/// An optimistic read comes from here, so that its links carry nothing else.
+const READER: usize = 2;
 
 /// One on each shard.
 const KEYS: [&str; 2] = ["b", "a"];
@@ -65,6 +69,7 @@ const WALLS_US: [u64; 6] = [500_000, 500_000, 500_000, 900_000, 100_000, 100_000
 enum Kind {
     Plain,
     Witnessed,
+    Optimistic,
     Dated,
     /// So many of the requests have a script, which reads this shard.
     Scripts {
@@ -195,7 +200,12 @@ impl Case {
             // Each shard is the reference of one request.
             let lefts =
                 [0, 1].map(|shard| if shard == ticket { ExpiryOp::Pttl } else { ExpiryOp::Ttl }.into());
-            let ops = [Some(KEYS.map(|_| Op::Append("x".to_owned().into()))), has_lifetimes.then_some(lefts)];
+            let op = if (kind, ticket) == (Kind::Optimistic, 1) {
+                Op::Length
+            } else {
+                Op::Append("x".to_owned().into())
+            };
+            let ops = [Some(KEYS.map(|_| op.clone())), has_lifetimes.then_some(lefts)];
             let steps = ops.into_iter().flatten().flat_map(|ops| KEYS.map(Key::data).into_iter().zip(ops));
             let mut steps =
                 Vec::from_iter(steps.zip(0..).map(|((key, op), position)| Step { position, key, op }));
@@ -243,6 +253,13 @@ impl Case {
         }
     }
 
+    fn settle(&self, state: &mut State) {
+        while !state.in_flight.is_empty() {
+            let ([_, to], message) = state.in_flight.remove(0);
+            self.give(state, to, message);
+        }
+    }
+
     /// A cluster in which all know the leaders, and the first transaction has just been submitted.
     fn boot(&self, reservation_us: u64) -> State {
         let held = Record {
@@ -283,10 +300,13 @@ impl Case {
         });
         for input in [self.tick].into_iter().chain(reads).chain([self.tick]).chain(who_leads) {
             (0..6).for_each(|node| self.give(&mut state, node, input));
-            while !state.in_flight.is_empty() {
-                let ([_, to], message) = state.in_flight.remove(0);
-                self.give(&mut state, to, message);
-            }
+            self.settle(&mut state);
+        }
+        if self.kind == Kind::Optimistic {
+            self.give(&mut state, READER, self.submissions[1]);
+            self.settle(&mut state);
+            assert_eq!(state.facts.lengths[1], Some([0, 0]));
+            state.facts = Facts::with_reader(id(READER));
         }
         assert!(state.nodes[0].replica().leads() && state.nodes[DOOMED].replica().leads());
         self.give(&mut state, DELEGATES[0], self.submissions[0]);
@@ -343,7 +363,8 @@ impl Model for Case {
             Action::Resume(link) => state.stalled.retain(|other| *other != link),
             Action::SubmitSecond => {
                 (state.has_second, state.facts.in_sequence) = (true, state.facts.lengths[0].is_some());
-                self.give(&mut state, DELEGATES[1], self.submissions[1]);
+                let delegate = if self.kind == Kind::Optimistic { READER } else { DELEGATES[1] };
+                self.give(&mut state, delegate, self.submissions[1]);
             }
             Action::Replace(fate) => {
                 state.fate = Some(fate);
@@ -384,8 +405,11 @@ impl Model for Case {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always("agreement", |_, state| !state.facts.disagreement),
-            Property::<Self>::always("strict serializability", |_, state| {
-                state.facts.is_strictly_serializable()
+            Property::<Self>::always("reads of one moment", |case, state| {
+                case.kind != Kind::Optimistic || state.facts.is_strictly_serializable()
+            }),
+            Property::<Self>::always("strict serializability", |case, state| {
+                (case.kind == Kind::Optimistic || state.facts.is_strictly_serializable())
                     && !state.nodes.iter().any(|node| node.stores_a_guess())
             }),
             Property::<Self>::always("fresh reads", |_, State { reader, .. }| {
@@ -397,9 +421,13 @@ impl Model for Case {
             Property::<Self>::sometimes("a deposed leader answers", |case, state| {
                 case.kind != Kind::Witnessed || state.reader.has_found_too_little()
             }),
+            Property::<Self>::sometimes("a read sees the write without the log", |case, state| {
+                case.kind != Kind::Optimistic
+                    || state.facts.lengths[1] == Some([1, 1]) && !state.has_marked(Mark::ReadFellBack)
+            }),
             Property::<Self>::always("liveness", |_, state| state.ticks < MAX_TICKS || state.is_answered()),
-            Property::<Self>::sometimes("the second comes first", |_, state| {
-                state.facts.lengths[1] == Some([1, 1])
+            Property::<Self>::sometimes("the second comes first", |case, state| {
+                state.facts.lengths[1] == Some([i64::from(case.kind != Kind::Optimistic); 2])
             }),
             Property::<Self>::sometimes("an attempt is refused", |_, state| state.facts.has_refusal()),
             Property::<Self>::sometimes("a proposal is inherited", |_, state| {
@@ -407,9 +435,10 @@ impl Model for Case {
             }),
             // With dates, there is no vote before the timestamp is final.
             Property::<Self>::sometimes(
-                "a timestamp changes, a new leader dates, or a shard decides last",
+                "a timestamp changes, a new leader dates, a read falls back, or a shard decides last",
                 |case, state| match case.kind {
                     Kind::Plain | Kind::Witnessed => state.has_marked(Mark::Revoted),
+                    Kind::Optimistic => state.has_marked(Mark::ReadFellBack),
                     Kind::Scripts { script, count, .. } => state.has_marked(script.mark(count)),
                     Kind::Dated => state.nodes[DOOMED + 1..].iter().any(|node| has_marked(node, Mark::Dated)),
                 },
@@ -440,6 +469,11 @@ fn no_course_gives_a_witnessed_read_an_old_value() {
     // A read and a witness at any point multiply the states.
     let case = Case::new(Kind::Witnessed);
     search(Case { stalls: case.stalls.saturating_sub(1), ..case });
+}
+
+#[test]
+fn no_course_gives_an_optimistic_read_two_moments() {
+    search(Case::new(Kind::Optimistic));
 }
 
 #[test]

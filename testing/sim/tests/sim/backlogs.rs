@@ -4,7 +4,7 @@ use skein_protocol::{Order, Settings};
 use skein_sim::sessions::Sessions;
 use skein_sim::world::{Conditions, Device};
 
-use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, logging_reads, node, settings};
 
 fn attempts(cluster: &TestCluster) -> usize {
     cluster.lines.iter().filter(|line| line.text.starts_with("multicasts")).count()
@@ -138,7 +138,7 @@ fn a_burst_for_one_shard_goes_out_in_a_slow_start() -> TestResult {
 #[test]
 fn a_read_of_several_shards_gives_way_to_writers() -> TestResult {
     // Shard 1 must not time out too.
-    let mut settings = settings(3);
+    let mut settings = logging_reads(3);
     settings.timing.patience_us = 200 * DELAY_US;
     let (mut cluster, s0a, s1a) = (TestCluster::new(settings)?, node("s0a")?, node("s1a")?);
     cluster.world.set_clock(s0a, 80_000);
@@ -178,7 +178,7 @@ fn writes_that_wait_for_a_dead_shard_do_not_use_up_the_resends() -> TestResult {
 /// the read open and hears the outcome from shard 1, must not answer for its shard.
 #[test]
 fn a_deposed_leader_hears_the_outcome_of_a_read() -> TestResult {
-    let mut cluster = TestCluster::new(settings(2))?;
+    let mut cluster = TestCluster::new(logging_reads(2))?;
     let (old, peers) = (node("s0a")?, [node("s0b")?, node("s0c")?]);
     peers.into_iter().for_each(|peer| cluster.world.cut(old, peer, 900 * DELAY_US));
     cluster.world.hold(old, node("s1a")?, 400 * DELAY_US);
@@ -252,7 +252,7 @@ fn impatient_clients_are_refused_sooner() -> TestResult {
 /// below that, and the vote that counted gives only sizes.
 #[test]
 fn a_deposed_leader_does_not_answer_a_read_with_the_values_that_it_withheld() -> TestResult {
-    let mut cluster = TestCluster::new(skein_protocol::Settings { reservation_us: 0, ..settings(2) })?;
+    let mut cluster = TestCluster::new(skein_protocol::Settings { reservation_us: 0, ..logging_reads(2) })?;
     cluster.ask("s0a", &format!("set x0 {}", "a".repeat(1_000)))?;
     cluster.run(20 * DELAY_US)?;
     let (old, peers) = (node("s0a")?, [node("s0b")?, node("s0c")?]);

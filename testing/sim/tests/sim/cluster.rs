@@ -33,6 +33,13 @@ pub fn settings(shards: u16) -> Settings {
     settings
 }
 
+/// The same, but that every read of several shards goes through the log, as one of hot keys does.
+pub fn logging_reads(shards: u16) -> Settings {
+    let mut settings = settings(shards);
+    settings.limits.optimistic_attempts = 0;
+    settings
+}
+
 /// Returns an error that shows `found`, unless `is_right`.
 pub fn ensure(is_right: bool, found: impl std::fmt::Debug) -> TestResult {
     if is_right { Ok(()) } else { Err(format!("found {found:?}").into()) }

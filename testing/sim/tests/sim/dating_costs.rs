@@ -2,7 +2,7 @@
 
 use skein_protocol::{NodeId, Refusal, Ticket};
 
-use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, logging_reads, node, settings};
 use crate::time_races::TWO_LIFETIMES;
 
 const SECOND_US: u64 = 1_000_000;
@@ -84,7 +84,7 @@ const LIFETIMES: [&str; 3] =
 fn blocks_that_read_lifetimes_delay_no_other_request() -> TestResult {
     assert_eq!(longest_delays(&[], &BYSTANDERS, None)?, [4, 2, 3, 4, 0]);
     assert_eq!(longest_delays(&["pttl seat0, get seat1"], &BYSTANDERS, None)?, [4, 2, 3, 4, 10]);
-    assert_eq!(longest_delays(&LIFETIMES, &BYSTANDERS, None)?, [4, 2, 3, 4, 7]);
+    assert_eq!(longest_delays(&LIFETIMES, &BYSTANDERS, None)?, [4, 2, 3, 4, 6]);
     Ok(())
 }
 
@@ -124,7 +124,7 @@ fn read_over_long_links(extra_us: impl Fn(NodeId, NodeId) -> u64) -> TestResult<
 }
 
 fn time_read(steps: &str, lifetime_ms: u64, extra_us: impl Fn(NodeId, NodeId) -> u64) -> TestResult<u64> {
-    let mut cluster = TestCluster::new(settings(2))?;
+    let mut cluster = TestCluster::new(logging_reads(2))?;
     cluster.call("s0a", &format!("set seat0 ann for {lifetime_ms}, set seat1 ann for {lifetime_ms}"))?;
     let nodes: Vec<_> = cluster.world.nodes().collect();
     for (&from, &to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {

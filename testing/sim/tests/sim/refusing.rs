@@ -4,7 +4,7 @@ use skein_data::{Key, Token, TokenUse};
 use skein_protocol::Refusal;
 use skein_sim::world::Device;
 
-use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, logging_reads, node, settings};
 
 #[test]
 fn a_shard_has_long_had_no_majority() -> TestResult {
@@ -143,7 +143,7 @@ fn a_stall_lengthens_no_deadline() -> TestResult {
     for ((delegate, stall), steps) in
         stalls.into_iter().flat_map(|it| [(it, "flush"), (it, "get x0, get x1")])
     {
-        let mut cluster = TestCluster::new(settings(2))?;
+        let mut cluster = TestCluster::new(logging_reads(2))?;
         cluster.run(1_000 * DELAY_US)?;
         let nodes = ["s0a", "s0b", "s0c"].map(node).into_iter().collect::<TestResult<Vec<_>>>()?;
         nodes.iter().for_each(|&node| cluster.world.pause(node, stall * DELAY_US));

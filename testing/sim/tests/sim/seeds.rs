@@ -78,11 +78,3 @@ fn assert_replays(
         assert_ne!(trace, traced(seed + 1_000).1);
     }
 }
-
-/// See `journal/bugs/checker-counts-a-superseded-twin.md`.
-#[test]
-#[should_panic(expected = "could be elected")]
-fn a_superseded_twin_that_recovers_late_raises_no_alarm() {
-    let summary = skein_sim::sweep(50_459_156..50_459_157, NonZeroUsize::MIN, skein_sim::run, |_| {});
-    assert_eq!(summary.failures, []);
-}

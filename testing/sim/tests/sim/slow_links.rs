@@ -5,7 +5,7 @@
 use skein_data::{Key, Token, TokenUse};
 use skein_protocol::{Settings, Ticket, TxnId};
 
-use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, logging_reads, node, settings};
 
 const MS: u64 = 1_000;
 
@@ -204,10 +204,12 @@ fn a_transaction_whose_part_arrives_holds_up_nobody() -> TestResult {
     cluster.committed_after_us(other).map(drop)
 }
 
-fn with_large_value() -> TestResult<TestCluster> {
-    let mut cluster = TestCluster::new(settings(3))?;
+fn with_large_value(settings: Settings) -> TestResult<TestCluster> {
+    let mut cluster = TestCluster::new(settings)?;
     write(&mut cluster)?;
     cluster.run(100 * MS)?;
+    // So the next read has its watermarks.
+    cluster.call("s2b", "get y0, get y1")?;
     Ok(cluster)
 }
 
@@ -220,8 +222,10 @@ fn read(cluster: &mut TestCluster, steps: &str) -> TestResult<(Ticket, TxnId)> {
 
 #[test]
 fn a_read_is_not_given_up_while_its_reply_arrives() -> TestResult {
-    for steps in ["get x1", "get x0, get x1"] {
-        let mut cluster = with_large_value()?;
+    for (settings, steps) in
+        [(settings(3), "get x1"), (settings(3), "get x0, get x1"), (logging_reads(3), "get x0, get x1")]
+    {
+        let mut cluster = with_large_value(settings)?;
         let (ticket, id) = read(&mut cluster, steps)?;
         transfer(&mut cluster, "s1a", "s2b", Some(id), TRANSFER_US)?;
         cluster.run(TRANSFER_US + 100 * MS)?;
@@ -232,7 +236,7 @@ fn a_read_is_not_given_up_while_its_reply_arrives() -> TestResult {
 
 #[test]
 fn a_decided_read_is_not_repeated_while_its_reply_may_be_queued() -> TestResult {
-    let mut cluster = with_large_value()?;
+    let mut cluster = with_large_value(logging_reads(3))?;
     let (ticket, id) = read(&mut cluster, "get x0, get x1")?;
     transfer(&mut cluster, "s1a", "s2b", None, 400 * MS)?;
     cluster.run(500 * MS)?;
@@ -242,8 +246,10 @@ fn a_decided_read_is_not_repeated_while_its_reply_may_be_queued() -> TestResult 
 
 #[test]
 fn a_read_is_refused_in_time_while_other_replies_arrive() -> TestResult {
-    for steps in ["get x1", "get x0, get x1"] {
-        let mut cluster = with_large_value()?;
+    for (settings, steps) in
+        [(settings(3), "get x1"), (settings(3), "get x0, get x1"), (logging_reads(3), "get x0, get x1")]
+    {
+        let mut cluster = with_large_value(settings)?;
         let (ticket, id) = read(&mut cluster, steps)?;
         transfer(&mut cluster, "s1a", "s2b", Some(TxnId { sequence: id.sequence + 100, ..id }), TRANSFER_US)?;
         cluster.run(900 * MS)?;

@@ -154,10 +154,7 @@ impl Throttle {
         if self.holds(id) {
             return;
         }
-        let bytes = match &request {
-            Some(Request::Part { part, .. } | Request::Read(_, part)) => part.memory_bytes(),
-            _ => 0,
-        };
+        let bytes = request.as_ref().and_then(Request::part).map_or(0, |part| part.memory_bytes());
         self.queued.insert(id, bytes);
         self.queued_bytes += bytes;
         let queued = Queued { id, request, arrived_us: cx.now_us };
@@ -170,10 +167,7 @@ impl Throttle {
 
     /// The part of a request that has just been queued.
     pub fn just_deferred(&self, id: TxnId) -> Option<&Arc<PreparedPart>> {
-        match &self.queue[self.place_at_an_end(id)?].request {
-            Some(Request::Part { part, .. } | Request::Read(_, part)) => Some(part),
-            _ => None,
-        }
+        self.queue[self.place_at_an_end(id)?].request.as_ref()?.part()
     }
 
     /// Holds such a request, or an open transaction, outside the queue. Returns false if it has been held for longer.

@@ -6,7 +6,7 @@ use skein_data::{Answer, Key, Op, Output, Space, Token, TokenUse, Walk};
 use skein_protocol::Refusal;
 use skein_sim::world::Device;
 
-use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, logging_reads, node, settings};
 
 /// Whether the steps are refused for shard 0's disks, rather than committed.
 fn is_refused(cluster: &mut TestCluster, delegate: &str, steps: &str) -> TestResult<bool> {
@@ -232,7 +232,7 @@ const MARGIN_BYTES: u64 = 64_000;
 
 /// The shards have keys of 25 kB. Shard 0 has a follower whose margin holds the writing of two.
 fn small_disk() -> TestResult<TestCluster> {
-    let mut cluster = TestCluster::new(settings(3))?;
+    let mut cluster = TestCluster::new(logging_reads(3))?;
     cluster.world.shrink_disk(node("s0b")?, MARGIN_BYTES);
     for name in ["x0", "y0", "z0", "x1", "y1", "z1", "x2"] {
         let ticket = cluster.ask("s0a", &format!("set {name} {}", "v".repeat(25_000)))?;
