@@ -134,6 +134,16 @@ fn the_lead_leaves_a_machine_whose_host_withholds_its_time_for_the_calmest() -> 
 }
 
 #[test]
+fn it_leaves_the_worst_host_for_a_middling_one() -> TestResult {
+    let moves = moves_by_steal(8, |at_s, replica, _| match replica {
+        0 if at_s >= 3 => (0, 53),
+        1 => (0, 50),
+        _ => (0, 22),
+    })?;
+    ensure(moves == [(3, 2)], moves)
+}
+
+#[test]
 fn one_whose_threads_wait_behind_its_own_traffic_stays_if_its_host_withholds_little() -> TestResult {
     let moves = moves_by_steal(10, |_, _, leads| if leads { (3, 5) } else { (0, 1) })?;
     ensure(moves.is_empty(), moves)

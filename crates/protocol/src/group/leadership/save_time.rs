@@ -24,7 +24,7 @@ const SAVES: u64 = 64;
 const RECENT_SAVES: u64 = 8;
 
 /// A save counts for at most this many times [`Timing::starved_us`](crate::Timing), so that one outlier barely moves
-/// the average.
+/// the average. Steal comes on top, or the worst hosts would look no worse than middling ones.
 const LONGEST_SAVE: u64 = 8;
 
 /// What a follower reports of its machine.
@@ -52,9 +52,10 @@ impl SaveTime {
         self.sum_us / SAVES
     }
 
-    pub fn on_saved(&mut self, took_us: u64, leads: bool, cx: &Context) {
+    /// Of `took_us`, `stolen_us` stands for the machine's steal.
+    pub fn on_saved(&mut self, took_us: u64, stolen_us: u64, leads: bool, cx: &Context) {
         let Some(starved_us) = cx.timing.starved_us else { return };
-        let took_us = took_us.min(LONGEST_SAVE * starved_us);
+        let took_us = took_us.min(LONGEST_SAVE * starved_us + stolen_us);
         self.sum_us = self.sum_us - self.average_us() + took_us;
         self.recent_us = ((RECENT_SAVES - 1) * self.recent_us + took_us) / RECENT_SAVES;
         if leads {

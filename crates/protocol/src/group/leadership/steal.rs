@@ -29,7 +29,11 @@ impl Steal {
 
     /// How long a save counts that took `took_us`, of which the disk took `write_us`.
     pub fn weigh(&self, took_us: u64, write_us: u64) -> u64 {
-        let stolen_us = (self.average / PERMILLE_FOR_A_MS).pow(2) / 1_000;
-        write_us + (took_us - write_us) / WAITS_DIVISOR + stolen_us
+        write_us + (took_us - write_us) / WAITS_DIVISOR + self.counts_us()
+    }
+
+    /// What the steal adds to each save.
+    pub fn counts_us(&self) -> u64 {
+        (self.average / PERMILLE_FOR_A_MS).pow(2) / 1_000
     }
 }
