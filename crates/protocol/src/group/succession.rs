@@ -15,7 +15,7 @@
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Ballot, GroupMessage, Index, NodeId};
+use crate::{Ballot, GroupMessage, HardState, Index, NodeId};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Succession {
@@ -52,15 +52,15 @@ impl Succession {
     }
 }
 
-impl Group {
-    /// The ballot under which `heir` succeeds the present leader. Only processes with one and the same disk share an epoch.
-    fn heirs_ballot(&self, heir: NodeId) -> Ballot {
-        self.hard.promised.next_for(heir.replica, self.hard.epochs.of(heir).tiebreak.into())
-    }
+/// The ballot under which `heir` succeeds the present leader. Only processes with one and the same disk share an epoch.
+fn heirs_ballot(hard: &HardState, heir: NodeId) -> Ballot {
+    hard.promised.next_for(heir.replica, hard.epochs.of(heir).tiebreak.into())
+}
 
+impl Group {
     /// This leader steps down in favour of `heir`, which has been sent the whole log.
     pub(super) fn give_way(&mut self, heir: NodeId, cx: &mut Context) {
-        let (own, heirs) = (self.hard.promised, self.heirs_ballot(heir));
+        let (own, heirs) = (self.hard.promised, heirs_ballot(&self.hard, heir));
         cx.send(heir, GroupMessage::TimeoutNow(own));
         self.step_down(cx);
         let Succession { to_brief, gave_way, is_news, .. } = &mut self.succession;
@@ -75,7 +75,7 @@ impl Group {
     pub(super) fn on_timeout_now(&mut self, ballot: Ballot, cx: &mut Context) {
         if ballot == self.hard.promised && self.condition(cx).can_campaign(cx) {
             self.succession.invited_us = Some(cx.now_us);
-            self.campaign_under(self.heirs_ballot(cx.me), Some(ballot), cx);
+            self.campaign_under(heirs_ballot(&self.hard, cx.me), Some(ballot), cx);
         }
     }
 

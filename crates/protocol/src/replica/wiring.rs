@@ -154,7 +154,7 @@ impl Replica {
             }
             Health::PassedOn(..) => {}
             Health::Custody(step) => self.group.on_custody(from, step, cx),
-            Health::Tour { rest, link } => self.group.on_tour(rest, link, cx),
+            Health::Tour { rest, link } => self.group.leadership.on_tour(rest, link, cx),
             Health::StandBy(partners) => self.on_stand_by(partners),
         }
     }

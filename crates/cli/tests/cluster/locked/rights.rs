@@ -78,7 +78,7 @@ const ROUTES: [(Users, &str); 4] = [
     (
         ADMINS,
         "POST /claim, POST /claim/tell/_, POST /claim/withdraw/_, POST /confirm-not-restored, POST /fault/_, POST /inherit/_/_/_, \
-         POST /level/_/_, POST /move/_/_/_/_, POST /promote/_, POST /reinitialize/_, POST /resize, POST /restart/_, POST /restore/_, \
+         POST /lead/_, POST /level/_/_, POST /move/_/_/_/_, POST /promote/_, POST /reinitialize/_, POST /resize, POST /restart/_, POST /restore/_, \
          POST /revoke/_/_/_, POST /slots/bytes, POST /spare, POST /turn/_/_, POST /unsafe-recover/_",
     ),
 ];

@@ -2,7 +2,7 @@
 
 use super::Progress;
 use crate::context::Context;
-use crate::group::leadership::{Advice, Observation, Peer};
+use crate::group::leadership::{Advice, Leadership, Observation, Peer};
 use crate::group::timers::UNFIT;
 use crate::group::{Group, Phase};
 use crate::{Complaint, Event, Fitness, Health, Mark, Message, NodeId, Position, Routing, TransferReason};
@@ -64,7 +64,7 @@ impl Group {
             seen.peers[usize::from(node.replica)] = Some(Peer { node, matched, fitness, speed, log_wait_us });
         }
         for link @ [candidate, other] in self.leadership.home.due_tours(&seen, cx) {
-            self.on_tour(vec![cx.me.replica, candidate, other, candidate], link, cx);
+            self.leadership.on_tour(vec![cx.me.replica, candidate, other, candidate], link, cx);
         }
         self.leadership.advise(&seen, cx).inspect(|&advice| self.take_advice(advice, cx));
         self.start().is_none()
@@ -106,18 +106,6 @@ impl Group {
         self.take_advice(advice, cx);
     }
 
-    /// Passes on a tour of a link between followers, or ends it. See `leadership/home.rs`.
-    pub fn on_tour(&mut self, mut rest: Vec<u8>, link: [u8; 2], cx: &mut Context) {
-        let Some(replica) = rest.pop() else { return self.leadership.home.on_toured(link, cx) };
-        if replica < cx.settings.replicas {
-            cx.send(NodeId { replica, ..cx.me }, Health::Tour { rest, link });
-        }
-        // It is wanted as leader, so its cooldown should end as soon as its complainant answers.
-        if link[0] == cx.me.replica {
-            self.leadership.on_forwarding(cx).1.inspect(|&advice| self.take_advice(advice, cx));
-        }
-    }
-
     fn take_advice(&mut self, advice: Advice, cx: &mut Context) {
         match advice {
             Advice::StayAwake => self.leader().heartbeats.on_needed(cx),
@@ -135,6 +123,22 @@ impl Group {
                 cx.report(Event::Transferred(transferee, reason));
                 self.give_way(transferee, cx);
             }
+        }
+    }
+}
+
+impl Leadership {
+    /// Passes on a tour of a link between followers, or ends it. See `leadership/home.rs`.
+    pub fn on_tour(&mut self, mut rest: Vec<u8>, link: [u8; 2], cx: &mut Context) {
+        let Some(replica) = rest.pop() else { return self.home.on_toured(link, cx) };
+        if replica < cx.settings.replicas {
+            cx.send(NodeId { replica, ..cx.me }, Health::Tour { rest, link });
+        }
+        // It is wanted as leader, so its cooldown should end as soon as its complainant answers.
+        if link[0] == cx.me.replica
+            && let (_, Some(Advice::Ping(complainant))) = self.on_forwarding(cx)
+        {
+            cx.send(complainant, Message::Ping(cx.now_us));
         }
     }
 }
