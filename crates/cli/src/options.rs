@@ -15,7 +15,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_AFTER: Duration = Duration::from_millis(150);
 
 // Selects the cluster, by folder or by address. A doc comment here would show in `--help`.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(group(clap::ArgGroup::new("cluster").required(true).args(["dir", "connect"])))]
 pub struct TargetArgs {
     /// The folder of a cluster on this machine, or the one that `skein init` wrote

@@ -101,7 +101,7 @@ pub enum Command {
     Release,
     /// Replace a node by a new server, while the cluster keeps serving
     Replace(replace::Args),
-    /// Keep running, and replace servers that stay dead, from a list of spares
+    /// Keep running, and replace servers that stay dead, or relieve shards that are hot or filling
     Heal(heal::Args),
     /// Wait on an empty server until `skein heal` makes it a node
     Spare(spare::Args),

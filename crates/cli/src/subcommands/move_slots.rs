@@ -46,7 +46,7 @@ pub struct Args {
 pub struct Pace {
     /// The most that one shard copies to another in a second
     #[arg(long, value_name = "BYTES", default_value = "32MB", value_parser = parse_rate)]
-    rate: u64,
+    pub rate: u64,
 }
 
 fn parse_slots(text: &str) -> Result<RangeInclusive<u16>, String> {

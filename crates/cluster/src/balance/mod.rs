@@ -3,6 +3,7 @@
 //! Both are measured in **shares**, of which an average shard has one. A plan is made of greedy steps, each of which moves neighbouring
 //! slots from a shard above the mean to one below it, and must lower the sum of the shares' squares.
 
+mod relief;
 mod steps;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ use std::ops::RangeInclusive;
 
 use skein_data::ShardId;
 
+pub use self::relief::{Disk, Disks, Relief};
 use self::steps::{DATA, LOAD, Planner, Shares};
 
 /// Nothing moves while every shard is within this much of the mean.

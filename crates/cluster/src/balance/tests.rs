@@ -125,3 +125,86 @@ fn a_slot_with_a_shards_worth_of_load_makes_no_crumbs_of_the_others() {
         plan.len()
     );
 }
+
+const NEVER: [u32; 0] = [];
+const SECOND: std::time::Duration = std::time::Duration::from_secs(1);
+
+/// Each shard's store has `SHARD_BYTES`, and so many times that free.
+fn disks(free: &[f64]) -> Disks {
+    let store_bytes = SHARD_BYTES as f64;
+    (0..).zip(free.iter().map(|free| Disk { store_bytes, free_bytes: free * store_bytes })).collect()
+}
+
+/// Looks once a second, and makes every move. Returns the seconds at which any was made, and the usage in the end.
+fn heal(for_s: u32, disks: impl Fn(u32) -> Disks, mut load: impl FnMut(u32) -> Usage) -> (Vec<u32>, Usage) {
+    let (mut relief, mut made, mut at_s, mut usage) =
+        (Relief::new(10 * SECOND, 32_000_000), Vec::new(), Vec::new(), None);
+    for second in 0..for_s {
+        let now = load(second).after(&made);
+        relief.observe(second * SECOND, &now, disks(second));
+        let for_space = relief.filling().map(|shard| relief.make_room(shard, &now));
+        let plan =
+            for_space.chain(relief.hot().map(|shard| relief.cool(shard, &now))).find(|it| !it.is_empty());
+        at_s.extend(plan.is_some().then_some(second));
+        made.extend(plan.into_iter().flatten());
+        usage = Some(now.after(&made));
+    }
+    (at_s, usage.unwrap())
+}
+
+/// Nine tenths of the load are on so many slots, from `first` on.
+fn hot_tags(first: u16, tags: u16) -> Usage {
+    measured(4, 4, 20_000, |rng| if rng.u8(..10) == 0 { anywhere(rng) } else { first + 7 * rng.u16(..tags) })
+}
+
+#[test]
+fn a_healer_spreads_several_hot_tags_at_one_go_and_leaves_a_single_one() {
+    for (tags, most) in [(2, 2.0), (3, 1.4), (16, 1.25), (500, 1.25)] {
+        let (at_s, usage) = heal(40, |_| disks(&[9.0; 4]), |_| hot_tags(0, tags));
+        assert!(at_s == [10] && extremes(&usage)[2] < most, "{tags}: {at_s:?} {:?}", extremes(&usage));
+    }
+    assert_eq!(heal(40, |_| disks(&[9.0; 4]), |_| hot_tags(0, 1)).0, NEVER);
+    let (_, usage) = heal(40, |_| disks(&[9.0; 4]), |_| measured(4, 4, 20_000, |rng| rng.u16(..SLOTS / 4)));
+    let ranges = usage.slots.chunk_by(|a, b| a.owner == b.owner).count();
+    assert!(extremes(&usage)[2] < 1.25 && ranges < 30, "{:?} in {ranges}", extremes(&usage));
+}
+
+#[test]
+fn a_healer_moves_nothing_for_an_even_load_a_light_one_or_short_bursts() {
+    let mut rng = fastrand::Rng::with_seed(2);
+    let even = |second| measured(4, 4, [300, 700, 5_000][second as usize / 200], |_| anywhere(&mut rng));
+    assert_eq!(heal(600, |_| disks(&[9.0; 4]), even).0, NEVER);
+    assert_eq!(heal(30, |_| disks(&[9.0; 4]), |_| measured(4, 4, 150, |rng| rng.u16(..16))).0, NEVER);
+    let bursts = |second| if second % 10 == 9 { measured(4, 4, 5_000, anywhere) } else { hot_tags(0, 16) };
+    assert_eq!(heal(60, |_| disks(&[9.0; 4]), bursts).0, NEVER);
+}
+
+#[test]
+fn a_healer_gives_nothing_to_a_shard_that_is_full_or_unsound_and_moves_no_slot_twice() {
+    let without_last = |_| disks(&[9.0, 0.3334, 9.0]);
+    let (_, usage) = heal(30, without_last, |_| hot_tags(0, 16));
+    assert_eq!([1, 3].map(|shard| usage.of(shard).0), [4_096; 2]);
+    assert!(usage.of(2).0 > 4_096);
+
+    // All hot slots are put on shard 0 at the fifth second.
+    let gathered = |second| {
+        let all = Transfer { slots: 4_096..=4_300, from: 1, to: 0, bytes: 0, keys_per_s: 0.0 };
+        hot_tags(4_096, 16).after(&[all][..usize::from(second >= 5)])
+    };
+    assert_eq!(heal(620, |_| disks(&[9.0; 4]), gathered).0, [605]);
+}
+
+#[test]
+fn a_healer_relieves_a_filling_shard_early_if_it_grows_and_not_if_the_others_are_no_emptier() {
+    let idle = |_| measured(4, 4, 0, anywhere);
+    let (at_s, usage) = heal(20, |_| disks(&[0.3, 1.0, 9.0, 1.0]), idle);
+    assert!(at_s == [0] && (1_500..2_100).contains(&(usage.of(2).0 - 4_096)), "{at_s:?} {:?}", usage.of(2));
+    assert_eq!(heal(20, |_| disks(&[0.3; 4]), idle).0, NEVER);
+    assert_eq!(heal(20, |_| disks(&[0.6, 9.0, 9.0, 9.0]), idle).0, NEVER);
+    let growing = |second: u32| {
+        let mut disks = disks(&[0.6, 9.0, 9.0, 9.0]);
+        disks.entry(0).and_modify(|disk| disk.store_bytes += 1e7 * f64::from(second));
+        disks
+    };
+    assert!(matches!(heal(8, growing, idle).0[..], [3..=6]));
+}

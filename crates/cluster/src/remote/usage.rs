@@ -16,7 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 impl RemoteCluster {
     /// Asks every leader for its slots' sizes, and every node for what its clients ask. Every shard that has slots must serve.
     pub fn usage(&self, status: &ClusterStatus) -> Result<Usage, Error> {
-        let mut slots = vec![SlotUsage::default(); SLOTS.into()];
+        let Usage { mut slots, shards } = self.load_usage(status)?;
         let owners = Vec::from_iter(status.shards.iter().filter(|shard| !shard.slots.is_empty()));
         let leaders = owners.iter().map(|shard| {
             let leader = shard.leader().filter(|_| shard.is_serving());
@@ -35,9 +35,17 @@ impl RemoteCluster {
                 serde_json::from_slice::<Vec<u64>>(&body?).ok().filter(|sizes| sizes.len() == slots.len());
             let sizes = sizes.ok_or(Error::NotSkein(leader))?;
             for slot in shard.slots.iter().flat_map(|&[first, last]| usize::from(first)..=last.into()) {
-                (slots[slot].owner, slots[slot].bytes) = (shard.id, sizes[slot]);
+                slots[slot].bytes = sizes[slot];
             }
         }
+        Ok(Usage { slots, shards })
+    }
+
+    /// The same without the sizes, which take each leader thousands of reads.
+    pub fn load_usage(&self, status: &ClusterStatus) -> Result<Usage, Error> {
+        let slots =
+            (0..SLOTS).map(|slot| SlotUsage { owner: status.map.owner(slot), ..SlotUsage::default() });
+        let mut slots = Vec::from_iter(slots);
         let mut loads = self.query_all("/slots/load", |_, _, load: SlotLoad| load)?.found;
         // The tag is taken from the node that has the most samples.
         loads.sort_by_key(|load| load.samples);

@@ -1,5 +1,6 @@
 //! `skein heal` on a cluster of this machine. [`spares`] has deployments.
 
+mod balance;
 pub mod spares;
 
 use std::fs::{self, File};
