@@ -96,6 +96,8 @@ The `Status:` line under each title says whether the entry still applies.
 - [Verifying a leader before a write](verifying-leaders.md)
 - [Replacing a server](replacing-a-server.md)
 - [Healing without an operator](healing.md)
+- [Balancing without an operator](balancing-unattended.md)
+- [A warm standby at a second site](standby.md)
 - [Moving slots](moving-slots.md)
 - [A map of many ranges](many-ranges.md)
 - [Rival operators, and changes that win by a higher number](rival-operators.md)
@@ -294,6 +296,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Placing replicas on hosts](placement.md)
 - [One budget for clients' memory](client-memory.md)
 - [Who gets in](who-gets-in.md)
+- [The audit trail](audit-trail.md)
 - [Changing users and keys while nodes run](reloading.md)
 - [Rights by key, channel and database](rights-by-key.md)
 - [TLS on threads that have no runtime](tls.md)

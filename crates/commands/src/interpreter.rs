@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use skein_data::{Blob, Database, Level, ShardId, parse_integer};
 
+use crate::audit::{Auditor, Caller};
 use crate::block::{Block, copy_words, size_of_words};
 use crate::error::{Error, ProtocolError};
 use crate::family::channels::{self, Change, Effect};
@@ -103,6 +104,7 @@ pub(crate) enum Turn {
 
 pub(crate) struct Interpreter {
     client: Client,
+    auditor: Auditor,
     block: Option<Block>,
     /// `ONCE` or `REQUIRE` has come without `MULTI`. What follows is the rest of a block that a library replays after a lost
     /// connection, and must not run without them.
@@ -121,9 +123,10 @@ pub(crate) struct Interpreter {
 }
 
 impl Interpreter {
-    pub fn new(client_id: u64, login: Login) -> Self {
+    pub fn new(Caller { id, address }: Caller, login: Login) -> Self {
         Self {
-            client: Client::new(client_id, login),
+            client: Client::new(id, login),
+            auditor: Auditor(address),
             block: None,
             lacks_multi: false,
             selection: Selection::default(),
@@ -134,6 +137,10 @@ impl Interpreter {
             commands: 0,
             last_command: "NULL",
         }
+    }
+
+    pub fn audit_script(&self, transaction: &skein_data::Transaction, node: &dyn NodeInfo) {
+        self.auditor.on_script(&self.client, transaction, node);
     }
 
     pub fn show_only_shard(&mut self, shard: ShardId) {
@@ -303,6 +310,7 @@ impl Interpreter {
                 .and_then(|()| self.run(command, args, node))
                 .and_then(|work| self.confine(work)),
         };
+        command.inspect(|it| self.auditor.on_command(&self.client, (it, args), outcome.as_ref().err(), node));
         if command.is_some_and(|command| command.name == "select") {
             match (&outcome, &self.block) {
                 (Ok(_), None) => {}

@@ -15,6 +15,7 @@
 //! tokens, pipelining, limits, `COMMAND`) follows from those two.
 
 mod added_entries;
+mod audit;
 mod block;
 mod error;
 mod family;
@@ -49,7 +50,8 @@ mod survey;
 mod table;
 mod user_load;
 
-pub use node::{Member, NodeInfo};
+pub use audit::Caller;
+pub use node::{Audited, Deed, Member, NodeInfo};
 pub use session::{Patience, Request, RequestId, Session, SlowScript};
 pub use slow_log::{SLOW_US, SlowLog, SlowRequest};
 pub use subscribers::{Search, Subscribers};

@@ -22,6 +22,30 @@ pub struct Member {
     pub cluster_port: Option<u16>,
 }
 
+/// One line of the trace of admin commands and failed logins. It holds no password, key or value.
+#[derive(Clone, Copy, Debug)]
+pub struct Audited<'a> {
+    /// What has happened.
+    pub deed: Deed,
+    /// `None` unless the node has a user of the name that was given. Any other name may be a password in the wrong field.
+    pub user: Option<&'a str>,
+    /// Where the connection comes from.
+    pub address: Option<std::net::SocketAddr>,
+    /// The command.
+    pub request: &'a str,
+}
+
+/// Why something is in the trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deed {
+    /// An admin command was accepted. It may yet fail.
+    Command,
+    /// Its sender lacks the rights.
+    Denied,
+    /// The name or the password was wrong.
+    FailedLogin,
+}
+
 /// What a script needs of the node that runs it.
 pub trait ScriptHost {
     /// Which shard owns which slots.
@@ -90,7 +114,9 @@ pub trait NodeInfo: ScriptHost {
     fn authenticate(&self, _user: &[u8], _password: &[u8]) -> Option<Permissions> {
         None
     }
-    /// The same without a password.
+    /// Leaves a line in its log.
+    fn audit(&self, _line: Audited) {}
+    /// What this user may do, if there is one.
     fn permissions_of(&self, _user: &[u8]) -> Option<Permissions> {
         None
     }

@@ -24,6 +24,7 @@
 //! | `levels` | Which formats are in use |
 //! | `shutdown`, `error`, `clock`, `release` | Basics |
 
+mod audit;
 mod clock;
 mod disk_host;
 mod error;

@@ -21,6 +21,12 @@ A new cluster starts only on the data folders whose ids its config names. With `
   3. Write the cluster's files:
        skein init --hosts hosts --founders founders --out prod";
 
+const ROLLBACK_ADVICE: &str = "\
+After a power cut, a shard that misses one server waits for you to run `skein confirm-not-restored`, since it cannot
+tell whether its other disks are old copies. If nobody will ever restore a node's disk or machine from a snapshot, as
+with local SSDs, set `rollback_tolerance = 0` at the top of cluster.toml: any majority then serves by itself. Keep the
+default on volumes or virtual machines that may be rolled back, where 0 can lose commits.";
+
 #[derive(clap::Args)]
 #[command(after_help = STEPS)]
 pub struct Args {
@@ -94,7 +100,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     deployment.write(&out)?;
     say!("Wrote {}: {shards} × {replicas} (shards × replicas) on {machines} hosts.", out.display());
     say!("For each line `HOST NODE` in {}/nodes.txt, put on HOST:", out.display());
-    say_how_to_install(&deployment.config, &out)
+    say_how_to_install(&deployment.config, &out)?;
+    if args.rollback_tolerance.is_none() && replicas > 1 {
+        say!("\n{ROLLBACK_ADVICE}");
+    }
+    Ok(())
 }
 
 pub(super) fn read_list<T>(path: &Path, parse: impl FnOnce(&[u8]) -> Result<T, Error>) -> anyhow::Result<T> {

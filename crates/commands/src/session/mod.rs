@@ -34,6 +34,7 @@ use self::pipeline::Pipeline;
 pub use self::scripts::SlowScript;
 use self::scripts::{Need, Scripts};
 use crate::NodeInfo;
+use crate::audit::Caller;
 use crate::error::Error;
 use crate::family::cluster::Topology;
 use crate::interpreter::{Interpreter, Tag, Turn, Unit, Work};
@@ -142,11 +143,11 @@ pub struct Session {
 }
 
 impl Session {
-    /// A new connection. `client_id` is what `CLIENT ID` and `HELLO` report.
-    pub fn new(client_id: u64) -> Self {
+    /// A new connection.
+    pub fn new(caller: impl Into<Caller>) -> Self {
         Self {
             reader: Reader::default(),
-            interpreter: Interpreter::new(client_id, Login::Unneeded),
+            interpreter: Interpreter::new(caller.into(), Login::Unneeded),
             awaited_turn: None,
             counting: None,
             pipeline: Pipeline::default(),
@@ -166,8 +167,8 @@ impl Session {
     }
 
     /// A new connection that may do nothing until it has logged in, by [`NodeInfo::authenticate`].
-    pub fn locked(client_id: u64) -> Self {
-        Self { interpreter: Interpreter::new(client_id, Login::Awaited), ..Self::new(client_id) }
+    pub fn locked(caller: impl Into<Caller> + Copy) -> Self {
+        Self { interpreter: Interpreter::new(caller.into(), Login::Awaited), ..Self::new(caller) }
     }
 
     /// Has `SCAN`, `KEYS`, `RANDOMKEY` and `DBSIZE` cover only this shard's share of the slots. A Redis Cluster client sends those to every
@@ -303,7 +304,12 @@ impl Session {
         }
         loop {
             match self.scripts.poll(node, budget_bytes) {
-                Some((id, Need::Request(request))) => return Some((id, request)),
+                Some((id, Need::Request(request))) => {
+                    if let Request::Run(attempt) = &request {
+                        self.interpreter.audit_script(&attempt.transaction, node);
+                    }
+                    return Some((id, request));
+                }
                 Some((id, Need::Reply(answer))) => self.reply(id, &answer),
                 Some((id, Need::Split)) => {
                     self.patience.forget(id);

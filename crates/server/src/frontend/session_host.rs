@@ -57,9 +57,8 @@ impl SessionHost {
     }
 
     /// The session for a connection that has come in at `local`.
-    pub fn open_session(&self, client_id: u64, local: Option<SocketAddr>) -> Session {
-        let mut session =
-            if self.keys.is_some() { Session::locked(client_id) } else { Session::new(client_id) };
+    pub fn open_session(&self, caller: skein_commands::Caller, local: Option<SocketAddr>) -> Session {
+        let mut session = if self.keys.is_some() { Session::locked(caller) } else { Session::new(caller) };
         if local.is_some_and(|local| Some(local.port()) == self.membership.own().cluster_port) {
             session.show_only_shard(self.membership.me.shard);
         }
@@ -145,6 +144,10 @@ impl NodeInfo for SessionHost {
 
     fn authenticate(&self, user: &[u8], password: &[u8]) -> Option<Permissions> {
         self.keys.as_ref()?.authenticate(user, password)
+    }
+
+    fn audit(&self, line: skein_commands::Audited) {
+        crate::audit::log(line);
     }
 
     fn permissions_of(&self, user: &[u8]) -> Option<Permissions> {

@@ -134,7 +134,8 @@ impl FrontendHost {
     /// Registers a connection with the poller under `key`, and gives it a session.
     pub fn accept(&self, newcomer: Newcomer, permit: Permit, key: usize) -> io::Result<Accepted<Socket>> {
         let Newcomer { arrival: Arrival { stream, opened_us }, serial, counted, .. } = newcomer;
-        let session = self.sessions.open_session(serial, stream.tcp.local_addr().ok());
+        let caller = skein_commands::Caller { id: serial, address: stream.tcp.peer_addr().ok() };
+        let session = self.sessions.open_session(caller, stream.tcp.local_addr().ok());
         let is_behind_proxy = self.sessions.membership.config.behind_proxy;
         let mut socket = Socket::new(stream, &self.registry, Token::Client(key), serial)?;
         let sites = &self.sessions.membership.config.sites;

@@ -4,7 +4,7 @@
 //! may `POST`. Only the [probes] answer without a password. All that is under [`COPYING`] shows data, and needs a right of its own.
 //! A restricted user gets only the routes that are [listed](is_for_restricted) as showing no other user's keys.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use axum::Router;
@@ -21,9 +21,10 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use skein_changes::ACCEPTS_PART;
+use skein_commands::{Audited, Deed};
 use skein_data::{Acl, Permissions, Rights};
 use skein_trust::{Keys, Port};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 
 use super::probes;
 use crate::net::preauth::{self, LOGIN_TIMEOUT, OTHER_USER, Rejection};
@@ -33,6 +34,9 @@ const COPYING: [&str; 2] = ["/changes", "/backup"];
 /// Every request has one as an extension. A route that shows keys must leave out those that it does not allow.
 #[derive(Clone)]
 pub(super) struct Restriction(pub Option<Arc<Acl>>);
+
+/// Tools repeat these requests all the time, and they change nothing that lasts.
+const UNAUDITED: [&str; 2] = ["/turn/", "/slots/bytes"];
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
 
@@ -48,9 +52,14 @@ fn explain(why: Rejection) -> Vec<u8> {
 
 /// Serves `router`. Every request has to show its password anew, so a connection never leaves the pre-auth queue.
 pub(crate) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router: Router) {
-    let service = TowerToHyperService::new(router.layer(from_fn_with_state(keys.clone(), admit)));
-    let attend = move |tcp, _| {
-        let (keys, service) = (keys.clone(), service.clone());
+    let router = router.layer(from_fn_with_state(keys.clone(), admit));
+    let attend = move |tcp: TcpStream, _| {
+        let (keys, routed, address) =
+            (keys.clone(), TowerToHyperService::new(router.clone()), tcp.peer_addr().ok());
+        let service = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(address);
+            routed.call(request)
+        });
         async move {
             let stream = preauth::secure(keys.as_deref(), Port::Users, tcp, explain).await.ok()?;
             let mut server = http1::Builder::new();
@@ -80,10 +89,19 @@ pub(crate) async fn serve(keys: Option<Arc<Keys>>, listener: TcpListener, router
 async fn admit(State(keys): State<Option<Arc<Keys>>>, mut request: Request, next: Next) -> Response {
     let (headers, changes) = (request.headers(), !request.method().is_safe());
     let copies = COPYING.iter().any(|prefix| request.uri().path().starts_with(prefix));
-    match keys
-        .as_ref()
-        .map_or(Some(Rights::Admin.into()), |keys| authenticate(keys, headers.get(header::AUTHORIZATION)))
-    {
+    let login = headers.get(header::AUTHORIZATION);
+    let rights = keys.as_ref().map_or(Some(Rights::Admin.into()), |keys| authenticate(keys, login));
+    let is_audited = changes && !copies && !UNAUDITED.iter().any(|it| request.uri().path().starts_with(it));
+    let deed = match &rights {
+        // A browser asks without a login first.
+        None if login.is_some() => Some(Deed::FailedLogin),
+        Some(it) if it.role == Rights::Admin && it.acl.is_none() && !is_from_another_site(headers) => {
+            is_audited.then_some(Deed::Command)
+        }
+        _ => is_audited.then_some(Deed::Denied),
+    };
+    deed.inspect(|&deed| audit(deed, keys.as_deref(), &request));
+    match rights {
         // The body is left out, because it names nodes.
         None if probes::is_probe(&request) => next.run(request).await.status().into_response(),
         None => {
@@ -137,10 +155,27 @@ fn is_localhost_or_ip(host: &HeaderValue) -> bool {
 }
 
 fn authenticate(keys: &Keys, login: Option<&HeaderValue>) -> Option<Permissions> {
+    let (user, password) = decode(login)?;
+    keys.authenticate(user.as_bytes(), password.as_bytes())
+}
+
+fn audit(deed: Deed, keys: Option<&Keys>, request: &Request) {
+    let name = decode(request.headers().get(header::AUTHORIZATION)).map(|(user, _)| user);
+    let user = match keys {
+        Some(keys) => name.as_deref().filter(|name| keys.permissions_of(name.as_bytes()).is_some()),
+        None => Some("default"),
+    };
+    let address = request.extensions().get::<Option<SocketAddr>>().copied().flatten();
+    let request = &format!("{} {:.200}", request.method(), request.uri().path());
+    crate::audit::log(Audited { deed, user, address, request });
+}
+
+/// The user and the password.
+fn decode(login: Option<&HeaderValue>) -> Option<(String, String)> {
     let (scheme, encoded) = login?.to_str().ok()?.split_once(' ')?;
     let pair = BASE64_STANDARD.decode(encoded).ok().filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
     let (user, password) = str::from_utf8(&pair).ok()?.split_once(':')?;
-    keys.authenticate(user.as_bytes(), password.as_bytes())
+    Some((user.to_owned(), password.to_owned()))
 }
 
 /// Detects cross-site request forgery: a browser adds its stored password to a form that any page posts.

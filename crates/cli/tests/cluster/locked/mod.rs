@@ -1,5 +1,6 @@
 //! A locked cluster's three doors, each tried without credentials, with the wrong role, and as another cluster.
 
+mod audit;
 mod dead_keys;
 mod expiry;
 mod peers;
