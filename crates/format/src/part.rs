@@ -195,7 +195,13 @@ impl PreparedPart {
     /// The shard to which its own may lend its keys.
     #[inline]
     pub fn borrower(&self) -> Option<ShardId> {
-        self.decider.filter(|_| matches!(self.note.as_deref(), Some(Note::Lendable)))
+        self.decider.filter(|_| self.is_lendable())
+    }
+
+    /// Whether it has a borrower. The log does not say which.
+    #[inline]
+    pub fn is_lendable(&self) -> bool {
+        matches!(self.note.as_deref(), Some(Note::Lendable))
     }
 
     /// Whether its shard may withdraw some of it.

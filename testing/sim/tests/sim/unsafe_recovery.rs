@@ -2,10 +2,13 @@
 //!
 //! That loses commits, at which the simulator's checkers would stop. So these tests drive two replicas by hand.
 
-use skein_data::{Op, Value};
-use skein_protocol::Stored;
+use skein_commands::script::rerun;
+use skein_data::script::{ScriptRun, Source, give_endings_to_decider};
+use skein_data::{Answer, Key, Op, Output, Record, ShardTime, SlotMap, Step, Transaction, Value};
+use skein_protocol::{Event, Evidence, Message, NodeId, Outcome, Prepared, Settings, Stored};
 
 use crate::pair::Pair;
+use crate::unchecked::{UncheckedCluster, key};
 
 impl Pair {
     /// Returns two disks of the first shard. On the older, an append to both shards is open, and the second has voted on it.
@@ -51,4 +54,69 @@ fn unsafe_recovery_for_a_disk_that_lacks_nothing_skips_nothing() {
     pair.decide();
     pair.restart(newer, Some(2));
     assert_eq!(pair.settle(), (string("set,append"), 0));
+}
+
+/// Shards without any data.
+struct Empty(SlotMap);
+
+impl Source for Empty {
+    fn lookup(&self, _: &Key) -> Option<Option<Record>> {
+        Some(None)
+    }
+
+    fn slots(&self) -> &SlotMap {
+        &self.0
+    }
+
+    fn time(&self, _: &Key) -> Option<ShardTime> {
+        None
+    }
+}
+
+/// The first run of a sale that shard 0 decides, with a leg on shard 1 and a payment on shard 2.
+fn journey(slots: &SlotMap) -> Prepared {
+    let source = "redis.call('ADD', KEYS[3], 1) return redis.call('INCRBY', KEYS[1], 1) + redis.call('INCRBY', KEYS[2], 1)";
+    let keys = [0, 1, 2].map(|shard| key(slots, shard));
+    let step = Step { position: 0, key: Key::data(""), op: skein_sim::eval(source, &keys, &[], true) };
+    let program = Transaction { steps: vec![step], token: None };
+    let mut steps = rerun(&program, &Empty(slots.clone()), 0, u64::MAX).steps.expect("it needs nothing else");
+    give_endings_to_decider(&keys[0], slots, &mut steps);
+    let mut request = Prepared::new(Transaction { steps, token: None }, slots);
+    request.attach_program(program.into());
+    request.set_script_run(Some(ScriptRun {
+        for_decider: Some([(keys[1].clone(), None)].into()),
+        ..ScriptRun::default()
+    }));
+    request
+}
+
+/// Only the second of two sales has new steps. Its outcome gets out, and then the decider loses both.
+#[test]
+fn a_lender_skips_a_sale_whose_predecessor_its_decider_has_lost() {
+    for lender_restarts in [false, true] {
+        let settings = Settings { run_scripts: Some(rerun), ..Settings::new(SlotMap::even(3), 1) };
+        let (slots, mut cluster) = (settings.slots.clone(), UncheckedCluster::new(settings));
+        let [decider, lender] = [0, 1].map(|shard| NodeId { shard, replica: 0 });
+        cluster.run(3_000);
+        assert!(cluster.ask(decider, &[0, 1, 2], Op::Delete, 100).is_some());
+        cluster.run(3_000);
+        let old = cluster.disk(decider);
+        cluster.loses = |message| matches!(message, Message::Evidence(Evidence::Outcome(_, Outcome::Decided(it))) if it.revisions.is_empty());
+        cluster.submit(decider, journey(&slots));
+        cluster.run(1);
+        let second = cluster.submit(decider, journey(&slots));
+        assert!(matches!(cluster.answer(second, 20), Some(Answer::Committed(_))));
+        cluster.run(2);
+        cluster.loses = |_| false;
+        if lender_restarts {
+            cluster.restart(lender);
+        }
+        cluster.start_on(decider, old);
+        cluster.replica(decider).unsafe_recover(2, Default::default());
+        cluster.run(5_000);
+        let skipped =
+            cluster.events(lender).iter().filter(|event| matches!(event, Event::Skipped(..))).count();
+        let leg = cluster.ask(lender, &[1], Op::Get, 100);
+        assert_eq!((skipped, leg), (1, Some(Answer::Committed(vec![(0, Output::Nil)]))), "{lender_restarts}");
+    }
 }
