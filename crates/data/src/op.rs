@@ -148,7 +148,7 @@ impl Op {
                 ExpiryOp::Limit(Deadline::At(at_ms), _) => at_ms.saturating_sub(now_ms) < SOON_MS,
                 _ => matches!(**op, ExpiryOp::Set { .. }),
             },
-            Self::Collection(op) => matches!(**op, CollectionOp::Store(_)),
+            Self::Collection(op) => matches!(**op, CollectionOp::Store(_) | CollectionOp::Copy(_)),
             _ => matches!(self, Self::Delete | Self::Set(_) | Self::SetIf(..)),
         }
     }

@@ -1,8 +1,8 @@
 //! `COPY`, `MOVE`, `RENAME` and `RENAMENX`. A collection's pages are named after its key, so even a rename copies the whole value.
 
 use skein_data::{
-    Contents, Database, Deadline, ExpireIf, ExpiryOp, GroupContents, GroupsQuery, Level, Op, Output,
-    StepError, StreamContents, StreamOp, ValueType,
+    CollectionOp, Contents, Database, Deadline, ExpireIf, ExpiryOp, GroupContents, GroupsQuery, Level, Op,
+    Output, StepError, StreamContents, StreamOp, ValueType,
 };
 use skein_rdb::payload::Value;
 
@@ -129,6 +129,9 @@ pub(super) fn read_value(data: &mut Access, value_type: ValueType, key: &[u8]) -
 pub(super) fn write_value(data: &mut Access, key: &[u8], value: Value) -> Result<(), Error> {
     match value {
         Value::String(string) => data.write(key, Op::Set(string)),
+        Value::Collection(contents) if data.level >= Level::DATABASES => {
+            data.write(key, Op::Collection(CollectionOp::Copy(contents).into()))
+        }
         Value::Collection(contents) => data.write(key, contents),
     }
 }

@@ -55,9 +55,10 @@ impl Op {
                     ..
                 }) => StreamOp::Add { id: NewId::Auto, words: Vec::new(), creates, trim }.into(),
                 CollectionOp::Hash(HashOp::Set(..)) => HashOp::Set(none(), none()).into(),
-                CollectionOp::Set(SetOp::Add(_)) => SetOp::Add(Vec::new()).into(),
-                CollectionOp::SortedSet(SortedSetOp::Add { only, counts_updates, .. }) => {
-                    SortedSetOp::Add { members: Vec::new(), only, counts_updates }.into()
+                CollectionOp::Set(SetOp::Add(ref members)) => SetOp::Add(vec![none(); members.len()]).into(),
+                CollectionOp::SortedSet(SortedSetOp::Add { ref members, only, counts_updates }) => {
+                    let members = vec![Default::default(); members.len()];
+                    SortedSetOp::Add { members, only, counts_updates }.into()
                 }
                 _ => return None,
             },

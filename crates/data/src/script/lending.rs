@@ -10,9 +10,13 @@ use serde::{Deserialize, Serialize};
 use super::fitting::is_open;
 use crate::expected::Expected;
 use crate::{
-    Applied, Budget, CollectionOp, Key, Misses, Op, Part, Record, ShardTime, Step, Timestamp, TokenWindow,
-    Value, ValueType, View, Write, run_within,
+    Applied, Budget, CollectionOp, Key, Misses, Op, Part, Record, SetOp, ShardTime, SortedSetOp, Step,
+    Timestamp, TokenWindow, Value, ValueType, View, Write, run_within,
 };
+
+/// A table that is far from full has room in each page for one part of any size, and for this many names from each of this many more.
+const MAX_NAMES_IN_CHAIN: usize = 4;
+const MAX_AHEAD_AT_TABLE: usize = 256;
 
 /// How a part uses a key that can be lent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,6 +81,24 @@ impl Part {
         };
         let mut keys = self.steps.iter().filter(is_append).map(|step| &step.key);
         keys.all(|key| view.get_if_cached(key).is_some_and(|record| record.is_none_or(has_room)))
+    }
+
+    /// How many such appends may be undelivered ahead of its own at `key`. Whatever names they come to store, no page then outgrows its limit.
+    pub fn most_ahead(&self, key: &Key) -> Option<usize> {
+        let names = |step: &Step| match &step.op {
+            Op::Collection(op) if step.key == *key => match &**op {
+                CollectionOp::Hash(_) => 1,
+                CollectionOp::Set(SetOp::Add(members)) => members.len(),
+                CollectionOp::SortedSet(SortedSetOp::Add { members, .. }) => members.len(),
+                _ => 0,
+            },
+            _ => 0,
+        };
+        match self.steps.iter().map(names).sum() {
+            0 => None,
+            1..=MAX_NAMES_IN_CHAIN => Some(MAX_AHEAD_AT_TABLE),
+            _ => Some(0),
+        }
     }
 
     /// The records that its steps on `key` read, unless they cost more than `budget`.

@@ -108,6 +108,22 @@ fn a_small_field_costs_nothing_for_its_large_neighbours() {
 }
 
 #[test]
+fn a_lookup_pays_for_names_that_collide_beyond_the_limit() {
+    // XXH3 multiplies the second word of such a name by 0.
+    let first = xxh3_64(b"a").wrapping_add(0xbe4b_a423_396c_feb8);
+    let name = |number: u64| Blob::from([first, number, 0, 0].map(u64::to_le_bytes).concat());
+    let fields = Contents::Hash((0..1_000).map(|number| (name(number), Blob::default())).collect());
+    let failure = |error| Answer::Rejected(Rejection::Failed { position: 0, error });
+    let mut database = Database::default();
+    assert_eq!(database.run(transaction([("a", fields.clone().into())])), failure(StepError::FieldsCollide));
+    let copy = Op::Collection(skein_data::CollectionOp::Copy(fields).into());
+    assert!(matches!(database.run(transaction([("a", copy)])), Answer::Committed(_)));
+    let lookups = (0..2_000).map(|_| ("a", HashOp::Get(name(1_000)).into()));
+    let error = database.run(transaction(lookups));
+    assert!(matches!(error, Answer::Rejected(Rejection::Failed { error: StepError::TooExpensive, .. })));
+}
+
+#[test]
 fn a_page_cannot_be_made_to_grow_without_end() {
     let (mut database, mut names) = (Database::default(), colliding_names());
     // Each field takes 544 bytes of its page.

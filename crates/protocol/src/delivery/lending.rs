@@ -115,7 +115,8 @@ impl<'a> Lender<'a> {
     /// The transaction just ahead at `key`, if a loan may pass it there.
     fn loan_ahead(&mut self, id: TxnId, key: &Key, usage: Usage) -> Option<TxnId> {
         let (own, row) = (&self.open[&id], self.overlay.find(key)?);
-        let Owner::Transaction(ahead) = Passing(self.conflicts, own.lock).writer_ahead(row)? else {
+        let most = own.part.most_ahead(key).filter(|_| usage != Usage::Reads);
+        let Owner::Transaction(ahead) = Passing(self.conflicts, own.lock).writer_ahead(row, most)? else {
             return None;
         };
         let other = &self.open[&ahead];

@@ -14,18 +14,19 @@ impl Passing<'_> {
     pub fn expect_chain(&mut self, is_alike: impl Fn(Owner) -> bool) {
         let written = self.0.claims(self.1).iter().filter(|(_, claim)| *claim == Claim::Write);
         let rows = Vec::from_iter(written.map(|(row, _)| *row));
-        if rows.iter().filter_map(|&row| self.writer_ahead(row)).any(is_alike) {
+        if rows.iter().filter_map(|&row| self.writer_ahead(row, None)).any(is_alike) {
             self.0.locks[self.1].is_chained = true;
             rows.iter().for_each(|&row| self.0.queues[row].deciding += 1);
         }
     }
 
-    /// The owner of the lock just ahead at a key, if that key has only writers up to this one.
-    pub fn writer_ahead(&self, row: RowId) -> Option<Owner> {
+    /// The owner of the lock just ahead at a key, if that key has only writers up to this one, and at `most` so many ahead.
+    pub fn writer_ahead(&self, row: RowId, most: Option<usize>) -> Option<Owner> {
         let Self(conflicts, id) = self;
         let (lock, queue) = (&conflicts.locks[*id], &conflicts.queues[row]);
         let mut others = queue.readers.up_to(lock.floor).chain(queue.counters.up_to(lock.floor));
-        let ahead = queue.writers.up_to(lock.floor).find(|other| other != id)?;
+        let writers = || queue.writers.up_to(lock.floor).filter(|other| other != id);
+        let ahead = writers().next().filter(|_| most.is_none_or(|most| writers().nth(most).is_none()))?;
         (lock.claim(row) == Some(&Claim::Write) && others.next().is_none()).then(|| conflicts.owner(ahead))
     }
 
