@@ -97,12 +97,39 @@ impl Connection {
         let mut output = Vec::new();
         transaction.encode(token, ScriptEncoding::Digest, &mut output);
         token.begin_call();
+        Outcome::of(self.end_block(&output, transaction, token).await?)
+    }
+
+    /// The same for a pipeline of transactions, which take effect in order. If the connection fails, all their outcomes are unknown.
+    pub async fn commit_all(
+        &mut self,
+        blocks: &[(Transaction, Token)],
+    ) -> Result<Vec<Result<Outcome, Error>>, Error> {
+        let (mut output, mut outcomes) = (Vec::new(), Vec::new());
+        for (transaction, token) in blocks {
+            transaction.encode(token, ScriptEncoding::Digest, &mut output);
+            token.begin_call();
+        }
+        for (transaction, token) in blocks {
+            outcomes
+                .push(Outcome::of(self.end_block(&std::mem::take(&mut output), transaction, token).await?));
+        }
+        Ok(outcomes)
+    }
+
+    /// Sends `output`, and returns the reply to the transaction's `EXEC`.
+    async fn end_block(
+        &mut self,
+        output: &[u8],
+        transaction: &Transaction,
+        token: &Token,
+    ) -> Result<Reply, Error> {
         // Whatever is wrong with a queued command, `EXEC` says so too.
-        let reply = self.exchange(&output, transaction.replies(), |_, later| later).await?;
+        let reply = self.exchange(output, transaction.replies(), |_, later| later).await?;
         if reply.is_refusal() || reply.is_no_script() {
             token.end_sole_call();
         }
-        Outcome::of(reply)
+        Ok(reply)
     }
 
     pub(crate) fn into_stream(self) -> Stream {

@@ -16,6 +16,7 @@ fn plan(draw: Draw, seconds: u64) -> Plan {
         copies: [].into(),
         lifetimes: Vec::new(),
         buyers: 32,
+        pipeline: 1,
         duration: Duration::from_secs(seconds),
     }
 }
@@ -46,6 +47,7 @@ fn each_way_to_draw_a_ticket_passes_its_audit() {
         "outbox --read-wallets",
         "two-counters",
         "moved-seat --copy-to list,hash,stream,seat-map",
+        "best-seat --pipeline 16 --copy-to key",
     ] {
         let command = format!("bench --duration 1s --buyers 32 --event {options}");
         assert!(succeeds(&mut skein(cluster.local.dir(), &command)).contains("Audit     clean"));
@@ -67,6 +69,20 @@ fn so_do_the_copies_of_tickets_on_other_shards() {
     let copies = [Place::List, Place::Hash, Place::Stream, Place::SeatMap];
     for draw in [Draw::TwoCounters, Draw::MovedSeat] {
         sell(&cluster, &Plan { copies: copies.into(), ..plan(draw, 5) }, || pause_and_kill_leaders(&cluster));
+    }
+}
+
+/// The batches of the first have a decider, and the others take turns. So do the single orders of the last.
+#[test]
+fn so_do_those_of_buyers_who_share_connections_or_wait_in_line() {
+    let cluster = Cluster::start(3);
+    for (draw, copies, buyers, pipeline) in [
+        (Draw::TicketNumber, &[][..], 96, 32),
+        (Draw::TwoCounters, &[Place::List, Place::Stream], 96, 32),
+        (Draw::BestSeat, &[Place::Key], 8, 1),
+    ] {
+        let plan = Plan { copies: copies.iter().copied().collect(), buyers, pipeline, ..plan(draw, 5) };
+        sell(&cluster, &plan, || pause_and_kill_leaders(&cluster));
     }
 }
 

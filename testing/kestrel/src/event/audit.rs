@@ -48,7 +48,7 @@ pub(super) async fn audit(sale: &Sale<'_>, orders: &[Order], client: &Client) ->
     for &place in &sale.plan.copies {
         let owners = match place {
             Place::List | Place::Hash => Vec::from_iter((0..).map(|it| sale.wallet(it)).zip(&by_buyer)),
-            Place::Stream | Place::SeatMap => vec![(sale.second_hot_key(), &sold)],
+            Place::Stream | Place::SeatMap | Place::Key => vec![(sale.second_hot_key(), &sold)],
         };
         for (owner, sold) in owners {
             auditor.expect_copies(place, &format!("{owner}:{place:?}"), sold).await?;
@@ -127,6 +127,11 @@ impl Auditor<'_> {
 
     /// `key` must have the tickets that were `sold` and no others, in their order if it has one.
     async fn expect_copies(&mut self, place: Place, key: &str, sold: &[(i64, &Order)]) -> Result<(), Error> {
+        if place == Place::Key {
+            let copies = sold.iter().map(|(ticket, order)| (format!("{key}{ticket}"), Some(order.name())));
+            let next = (format!("{key}{}", sold.last().map_or(1, |(ticket, _)| ticket + 1)), None);
+            return self.expect(copies.chain([next]), Violation::LostBooking).await;
+        }
         if place == Place::List {
             return self.expect_list(key, sold.iter().map(|(ticket, _)| ticket.to_string()).collect()).await;
         }

@@ -1,5 +1,7 @@
-//! A buyer with one connection, who sends each order until it has a definite answer.
+//! The buyers who share one connection. Each order is sent until it has a definite answer.
 
+use std::mem::take;
+use std::ops::Range;
 use std::time::Duration;
 
 use skein_client::{Client, Connection, Outcome, Reply, Token, Transaction};
@@ -31,20 +33,36 @@ impl Order {
     pub fn name(&self) -> String {
         format!("{}:{}", self.buyer, self.number)
     }
+
+    /// `None` if the event is sold out.
+    fn answered(self, outcome: Outcome, answered_us: Micros) -> Result<Option<Self>, skein_client::Error> {
+        let ticket = match outcome {
+            Outcome::DeclinedInScript { .. } => None,
+            Outcome::Committed(replies) => match replies[..] {
+                [Reply::Integer(ticket)] => (ticket != 0).then_some(ticket),
+                [Reply::Nil] => return Ok(None),
+                _ => return Err(skein_client::Error::Unexpected(Reply::Array(replies))),
+            },
+            other => return Err(skein_client::Error::Rejected(format!("an order got {other:?}"))),
+        };
+        Ok(Some(Self { ticket, answered_us, ..self }))
+    }
 }
 
-pub(super) struct Buyer<'a> {
-    number: usize,
+pub(super) struct Buyers<'a> {
+    numbers: Range<usize>,
     sale: &'a Sale<'a>,
     client: &'a Client,
-    /// Which of all the nodes it uses.
+    /// Which of all the nodes they use.
     node: usize,
     connection: Option<Connection>,
 }
 
-impl<'a> Buyer<'a> {
+impl<'a> Buyers<'a> {
+    /// Those of the connection with this number.
     pub fn new(number: usize, sale: &'a Sale, client: &'a Client) -> Self {
-        Self { number, sale, client, node: number, connection: None }
+        let numbers = number * sale.plan.pipeline..sale.plan.buyers.min((number + 1) * sale.plan.pipeline);
+        Self { numbers, sale, client, node: number, connection: None }
     }
 
     /// Buys until the time is up or the event is sold out.
@@ -52,54 +70,71 @@ impl<'a> Buyer<'a> {
         let (mut orders, end_us) = (Vec::new(), self.sale.plan.duration.as_micros() as Micros);
         _ = timeout(TIMEOUT, self.connect()).await;
         clock.reach(0).await;
-        while clock.now() < end_us {
-            let (number, sent_us) = (orders.len() as u32, clock.now());
-            let mut order =
-                Order { buyer: self.number, number, sent_us, answered_us: 0, refusals: 0, ticket: None };
-            order.ticket = match self.place(&mut order, clock).await? {
-                Outcome::DeclinedInScript { .. } => None,
-                Outcome::Committed(replies) => match replies[..] {
-                    [Reply::Integer(ticket)] => (ticket != 0).then_some(ticket),
-                    [Reply::Nil] => break,
-                    _ => return Err(skein_client::Error::Unexpected(Reply::Array(replies)).into()),
-                },
-                other => return Err(skein_client::Error::Rejected(format!("an order got {other:?}")).into()),
-            };
-            orders.push(Order { answered_us: clock.now(), ..order });
+        for number in (0..).take_while(|_| clock.now() < end_us) {
+            let (sent_us, before) = (clock.now(), orders.len());
+            let order = |buyer| Order { buyer, number, sent_us, answered_us: 0, refusals: 0, ticket: None };
+            self.place(self.numbers.clone().map(order).collect(), &mut orders, clock).await?;
+            if orders.len() < before + self.numbers.len() {
+                break;
+            }
         }
         Ok(orders)
     }
 
-    async fn place(&mut self, order: &mut Order, clock: Clock) -> Result<Outcome, Error> {
-        let (mut transaction, token) = self.sale.order(self.number, &order.name());
-        loop {
-            match timeout(TIMEOUT, self.send(&transaction, &token)).await {
-                Ok(Ok(outcome)) => return Ok(outcome),
-                Ok(Err(error)) if error.is_no_script() => {
-                    transaction = transaction.with_sources();
-                    continue;
-                }
-                Ok(Err(skein_client::Error::Refused(_))) => order.refusals += 1,
-                Ok(Err(skein_client::Error::Connection { .. })) | Err(_) => {
-                    (self.connection, self.node) = (None, self.node + 1);
-                }
-                Ok(Err(error)) => return Err(error.into()),
-            }
-            if clock.now() - order.sent_us > GIVE_UP_US {
+    /// Adds the `open` orders to the `answered` ones, unless they find the event sold out.
+    async fn place(
+        &mut self,
+        mut open: Vec<Order>,
+        answered: &mut Vec<Order>,
+        clock: Clock,
+    ) -> Result<(), Error> {
+        let mut blocks = Vec::from_iter(open.iter().map(|order| self.sale.order(order.buyer, &order.name())));
+        while let Some(&Order { sent_us, .. }) = open.first() {
+            if clock.now() - sent_us > GIVE_UP_US {
                 return Err(
                     skein_client::Error::Refused("an order has had no answer for 2 minutes".into()).into()
                 );
             }
-            sleep(PAUSE).await;
+            let outcomes = match timeout(TIMEOUT, self.send(&blocks)).await {
+                Ok(Ok(outcomes)) => outcomes,
+                Ok(Err(skein_client::Error::Refused(why))) => {
+                    open.iter().map(|_| Err(skein_client::Error::Refused(why.clone()))).collect()
+                }
+                Ok(Err(skein_client::Error::Connection { .. })) | Err(_) => {
+                    (self.connection, self.node) = (None, self.node + 1);
+                    sleep(PAUSE).await;
+                    continue;
+                }
+                Ok(Err(error)) => return Err(error.into()),
+            };
+            let (sent, mut is_refused) = (take(&mut open).into_iter().zip(take(&mut blocks)), false);
+            for ((mut order, (mut transaction, token)), outcome) in sent.zip(outcomes) {
+                match outcome {
+                    Ok(outcome) => {
+                        answered.extend(order.answered(outcome, clock.now())?);
+                        continue;
+                    }
+                    Err(error) if error.is_no_script() => transaction = transaction.with_sources(),
+                    Err(skein_client::Error::Refused(_)) => {
+                        (order.refusals, is_refused) = (order.refusals + 1, true)
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+                open.push(order);
+                blocks.push((transaction, token));
+            }
+            if is_refused {
+                sleep(PAUSE).await;
+            }
         }
+        Ok(())
     }
 
     async fn send(
         &mut self,
-        transaction: &Transaction,
-        token: &Token,
-    ) -> Result<Outcome, skein_client::Error> {
-        self.connect().await?.commit(transaction, token).await
+        blocks: &[(Transaction, Token)],
+    ) -> Result<Vec<Result<Outcome, skein_client::Error>>, skein_client::Error> {
+        self.connect().await?.commit_all(blocks).await
     }
 
     async fn connect(&mut self) -> Result<&mut Connection, skein_client::Error> {

@@ -16,7 +16,7 @@ use serde::Serialize;
 use skein_client::Client;
 use skein_cluster::Target;
 
-use self::buyer::{Buyer, Order};
+use self::buyer::{Buyers, Order};
 use self::sale::Sale;
 use crate::clock::Clock;
 use crate::format::count;
@@ -27,6 +27,7 @@ use crate::{Error, Findings, Progress, ProgressSink, Waits, wait};
 const BUYERS_PER_THREAD: usize = 64;
 const LONGEST_RUN: Duration = Duration::from_secs(600);
 const MAX_BUYERS: usize = 10_000;
+const MAX_PIPELINE: usize = 1_000;
 
 /// How the script draws a ticket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -56,6 +57,8 @@ pub enum Place {
     Stream,
     /// HSET in one hash for all buyers
     SeatMap,
+    /// SET of a key that is named after the ticket, for which orders wait in line
+    Key,
 }
 
 /// Which keys have a lifetime, of a day.
@@ -81,6 +84,8 @@ pub struct Plan {
     pub lifetimes: Vec<Mortal>,
     /// How many buy at once. The event is on shard 0, and their wallets take turns on the others.
     pub buyers: usize,
+    /// So many of them share a connection, and send their orders together.
+    pub pipeline: usize,
     /// For how long they begin new orders.
     pub duration: Duration,
 }
@@ -115,6 +120,9 @@ pub fn run(target: &Target, plan: &Plan, tell: ProgressSink) -> Result<Report, E
             "an event needs 1 to {MAX_BUYERS} buyers, and lasts up to 10 minutes"
         )));
     }
+    if !(1..=MAX_PIPELINE).contains(&plan.pipeline) {
+        return Err(Error::Plan(format!("a connection carries 1 to {MAX_PIPELINE} buyers")));
+    }
     let map = fetch_map(target.remote())?;
     let client = || Client::new(map.clone()).with_retry_timeout(BULK_PATIENCE);
     let sale = Sale::new(plan, &map);
@@ -125,8 +133,8 @@ pub fn run(target: &Target, plan: &Plan, tell: ProgressSink) -> Result<Report, E
     tell(Progress::Note(format!("Selling to {} buyers", count(plan.buyers as u64))));
     let orders = on_threads(threads, |thread| {
         let client = client();
-        let buyers = (thread..plan.buyers).step_by(threads).map(|number| Buyer::new(number, &sale, &client));
-        block_on(try_join_all(buyers.map(|buyer| buyer.buy(clock))))
+        let numbers = (thread..plan.buyers.div_ceil(plan.pipeline)).step_by(threads);
+        block_on(try_join_all(numbers.map(|number| Buyers::new(number, &sale, &client).buy(clock))))
     })?;
     let orders: Vec<_> = orders.into_iter().flatten().flatten().collect();
     let findings = block_on(audit::audit(&sale, &orders, &client()))?;

@@ -37,6 +37,7 @@ fn source(plan: &Plan) -> String {
     };
     let copies = String::from_iter(plan.copies.iter().map(|place| {
         let (command, owner, words) = match place {
+            Place::Key => return "redis.call('SET', ARGV[4] .. ':Key' .. ticket, ARGV[2])\n".into(),
             Place::List => ("RPUSH", 1, "ticket"),
             Place::Hash => ("HSET", 1, "ticket, ARGV[2]"),
             Place::Stream => ("XADD", 4, "'*', ticket, ARGV[2]"),

@@ -17,9 +17,12 @@ pub struct Options {
     /// Sell one event instead, as fast as it goes, by a script that draws each ticket from a hot key in this way
     #[arg(long, value_name = "DRAW", value_enum)]
     pub event: Option<Draw>,
-    /// Number of buyers, each with a connection and a wallet [default: 256]
+    /// Number of buyers, each with a wallet [default: 256]
     #[arg(long, value_name = "N")]
     buyers: Option<usize>,
+    /// Number of buyers that share a connection, and send their orders together [default: 1]
+    #[arg(long, value_name = "N")]
+    pipeline: Option<usize>,
     /// Pay with GET and DECRBY, in place of REQUIRE and ADD
     #[arg(long)]
     read_wallets: bool,
@@ -32,13 +35,14 @@ pub struct Options {
 }
 
 pub fn run(args: &Args, draw: Draw) -> anyhow::Result<()> {
-    let Options { buyers, read_wallets, copy_to, lifetimes, .. } = &args.event;
+    let Options { buyers, pipeline, read_wallets, copy_to, lifetimes, .. } = &args.event;
     let plan = Plan {
         draw,
         reads_wallet: *read_wallets,
         copies: copy_to.iter().copied().collect(),
         lifetimes: lifetimes.clone(),
         buyers: buyers.unwrap_or(256),
+        pipeline: pipeline.unwrap_or(1),
         duration: args.duration.unwrap_or(Duration::from_secs(10)),
     };
     let report = event::run(&args.target.find()?, &plan, &show)?;
