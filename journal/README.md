@@ -251,7 +251,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Saved replies, and declines with names](saved-replies.md)
 - [Scripts](scripts.md)
 - [Contended scripts: deciders and turns](contended-scripts.md)
-- [Hot sales as applications write them](hot-sales.md)
+- [Hot sales as applications write them](hot-sales.md), and [batches in line](batches-in-line.md)
 - [Needless refusals: offers, dropped replies and voting last](needless-refusals.md)
 - [Loops over unknown keys](reading-loops.md)
 - [The Lua sandbox](lua-sandbox.md)

@@ -1,6 +1,6 @@
 # Hot sales as applications write them
 
-Status: current.
+Status: current, and continued by [batches in line](batches-in-line.md).
 
 This continues [Contended scripts](contended-scripts.md). The plan's third step became [Scripts in batches](script-batches.md).
 
@@ -34,7 +34,7 @@ Each run lasts 1.5 s from a cold start, all buyers use one node, and each sale h
 
 Before, 4 to 17% of the 1,000 buyers' sales were refused in four rows. With loans only the two bold runs had refusals, of 5 and 4%.
 Those runs came before one more change: a node now names a decider as soon as it sees [a crowd](../crates/commands/src/heat.rs) for a sale that reads one shard and appends on another. Until then its first thousand attempts each took a vote at the outbox.
-In the simulator, 900 such buyers at once are now all served in 218 δ, where 787 were in 600 δ. It has not been timed on real processes, and nor has each step alone.
+In the simulator, 900 such buyers at once are now all served in 218 δ, where 787 were in 600 δ. On real processes [none of 1,000 is refused any more](batches-in-line.md#on-real-processes). Each step alone was not timed.
 
 With 50 buyers a sale takes 8 to 9 ms, and Valkey's about 3. It needs its proposals synced and then its decision, where Valkey syncs once. Where the rest goes was not profiled.
 
@@ -58,7 +58,7 @@ The rider's shard waits for the decider's outcome anyway, so that brings its new
 The plan had the delegate mark each open value, with a bound on its size, and a wrapper around the verdict. Neither was needed: a replay has no cost limit, and the decider can see from the steps what is open.
 
 **A hash's field can fail where another succeeds,** since at most 8 names may share a hash, and a page holds 1 MB. The plan kept fields closed, which would have left `HSET bookings seat order` in line.
-Instead they are open under a loan, in which the leader says that no page is half full, and a replay ignores those two limits as it does the cost limit. So names that were crafted to collide can pass the limit of 8, and such a hash cannot be copied with `COPY`.
+Instead they are open under a loan, in which the leader says that no page is half full, and a replay ignores those two limits as it does the cost limit. So names that were crafted to collide [can pass the limit of 8](bugs/loans-pass-the-limit-on-colliding-names.md).
 
 ## 4. Loans
 
@@ -109,8 +109,7 @@ Two counters no longer need turns, so the tests of turns run that script at leve
 
 - **Loans to different deciders do not pass each other.** So one outbox for trains on many shards, or journeys on A and B beside B and C, pass about one sale in each round trip. That was not measured.
 - **A read or plain write of a lent key** waits for the chain ahead of it, and stops it for a round trip.
-- **A hot value that chooses a key or an amount** on a shard that lends nothing still waits in line.
-- **Under the experimental `total-order` delivery no chain can form,** and scripts with two hot shards no longer go to the line. In a model's fault runs on four busy cores, such sales were still refused a minute after the faults, in 2 of 2 runs.
-  The code without loans got through in one run. That cause is not confirmed, and no fix was tried.
-- **Batches and shared pipelines get no loans,** and batches no revisions.
-- **After a forced recovery of the decider's shard,** a lender may have the outcome of one sale and not of its predecessor, which the decider has lost. Its replicas would then [stop at a mismatch](../docs/verdict-mismatch.md). That was only reasoned, and no seed has shown it.
+- **A hot value that chooses a key** on another shard still waits in line.
+- **Batches and shared pipelines get no loans,** and batches no revisions. They [take turns](batches-in-line.md).
+
+Two bugs of loans have since been fixed: [under total order](bugs/crowd-fills-the-total-order.md), and [after a forced recovery](bugs/lender-stops-after-a-forced-recovery.md).

@@ -1,6 +1,6 @@
 # Scripts in batches
 
-Status: current.
+Status: current, and continued by [batches in line](batches-in-line.md).
 
 This continues [Pipelined blocks](pipelined-blocks.md), and builds step 3 of [Hot sales](hot-sales.md).
 

@@ -318,6 +318,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [After `bootstrap --lost-shard`, the shard's nodes could not write to healthy shards](lost-shard-nodes-cannot-write-to-healthy-shards.md)
 - [A replica that was far behind in applying won an election and stalled its shard](slow-applier-wins-election-and-stalls-shard.md)
 - [No link could be opened while name lookups were slow](slow-name-lookups-keep-shard-down.md)
+- [A lender stopped after a forced recovery of its decider](lender-stops-after-a-forced-recovery.md)
 - [Lookups of a dead host's name kept a sound leader from reading its disk](dead-hosts-name-starves-disk-reads.md)
 - [A blocked standard error stopped a shard at its next election](blocked-log-output-stops-shard.md)
 - [A wrong wall clock kept a locked node from its peers](clock-at-1970-locks-nodes-out.md)
@@ -437,6 +438,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A read of keys with lifetimes on two distant shards was refused](distant-read-is-refused.md)
 - [A block was refused once if a move separated the keys of its `PTTL`s](move-separates-two-pttls.md)
 - [A `WATCH` of a missing key failed as too old after a move](move-ages-a-watch.md)
+- [Under total order, a crowd of scripts got everybody refused](crowd-fills-the-total-order.md)
+- [Loans passed the limits on colliding names](loans-pass-the-limit-on-colliding-names.md)
 - [A long line of contended scripts is refused](long-line-of-scripts-is-refused.md)
 - [The order of two lines sent a hot sale to the line](last-write-sends-a-hot-script-to-the-line.md)
 - [A full shard refuses some scripts that only read it](full-shard-refuses-a-reading-script.md)

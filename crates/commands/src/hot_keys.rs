@@ -22,6 +22,10 @@ const MAX_BYTES: u64 = 48 << 10;
 /// A key stays hot for this long after it has last changed under a request, or been used by two at once.
 const HOT_US: u64 = 1_000_000;
 
+/// After this long a batch tries to do without its line. No more lines than that are remembered.
+const LINE_US: u64 = 2_000_000;
+const MAX_LINES: usize = 16;
+
 /// A key's record and some of its pages, all from one instant.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct KeyRecords {
@@ -51,7 +55,10 @@ pub struct HotKeys {
     until_us: AtomicU64,
     /// How many requests have taken turns.
     turns: AtomicU64,
+    /// Contended scripts wait in line, and no shard decides them. Set it under total order: they would hold up all other requests there.
+    pub prefers_lines: bool,
     pub(crate) heat: Heat,
+    pub(crate) batch_lines: BatchLines,
 }
 
 #[derive(Debug)]
@@ -66,12 +73,15 @@ struct Slot {
     turns: Option<([u8; 20], u64)>,
     /// The script that has last lost a conflict over it, and until when that counts.
     loss: Option<([u8; 20], u64)>,
+    /// The script whose amounts on other shards depend on it.
+    amounts: Option<[u8; 20]>,
 }
 
 impl Default for HotKeys {
     fn default() -> Self {
         let slots = std::array::from_fn(|_| Mutex::default());
-        Self { slots, until_us: 0.into(), turns: 0.into(), heat: Heat::default() }
+        let (until_us, turns, heat, batch_lines) = Default::default();
+        Self { slots, until_us, turns, prefers_lines: false, heat, batch_lines }
     }
 }
 
@@ -105,7 +115,15 @@ impl HotKeys {
             Some(slot) if is_hot(slot) => {}
             other => {
                 let (key, version) = (key.clone(), fetched.version());
-                *other = Some(Slot { key, version, fetched_us: now_us, hot: None, turns: None, loss: None });
+                *other = Some(Slot {
+                    key,
+                    version,
+                    fetched_us: now_us,
+                    hot: None,
+                    turns: None,
+                    loss: None,
+                    amounts: None,
+                });
             }
         }
     }
@@ -137,6 +155,14 @@ impl HotKeys {
         self.with(key, |slot| slot.loss.replace((sha1, now_us + HOT_US)));
     }
 
+    pub(crate) fn note_amounts(&self, key: &Key, sha1: [u8; 20]) {
+        self.with(key, |slot| slot.amounts.replace(sha1));
+    }
+
+    pub(crate) fn chooses_amounts(&self, key: &Key, sha1: [u8; 20]) -> bool {
+        self.with(key, |slot| slot.amounts) == Some(sha1)
+    }
+
     /// At how many keys this script has lately lost a conflict.
     pub(crate) fn keys_lost_at(&self, sha1: [u8; 20], now_us: u64) -> usize {
         let losses = self.slots.iter().filter_map(|slot| slot.lock().as_ref()?.loss);
@@ -146,5 +172,32 @@ impl HotKeys {
     /// Whether this script has lately had to take a turn for the key.
     pub(crate) fn needs_turn(&self, key: &Key, sha1: [u8; 20], now_us: u64) -> bool {
         self.with(key, |slot| slot.turns).is_some_and(|(other, until_us)| other == sha1 && now_us < until_us)
+    }
+}
+
+/// The keys at which batches of scripts have lately had to wait in line. The node's other batches then do so at once.
+#[derive(Debug, Default)]
+pub(crate) struct BatchLines {
+    /// Each with the time until which it counts, the earliest first.
+    keys: Mutex<Vec<(Key, u64)>>,
+    until_us: AtomicU64,
+}
+
+impl BatchLines {
+    pub fn has_any(&self, now_us: u64) -> bool {
+        now_us < self.until_us.load(Ordering::Relaxed)
+    }
+
+    /// Whether a batch should line up at `key`. It should if it `has_failed` without, or another lately has.
+    pub fn is_due(&self, key: &Key, has_failed: bool, now_us: u64) -> bool {
+        let mut keys = self.keys.lock();
+        keys.retain(|(other, until_us)| now_us < *until_us && !(has_failed && other == key));
+        if has_failed {
+            let excess = keys.len().saturating_sub(MAX_LINES - 1);
+            keys.drain(..excess);
+            keys.push((key.clone(), now_us + LINE_US));
+            self.until_us.store(now_us + LINE_US, Ordering::Relaxed);
+        }
+        keys.iter().any(|(other, _)| other == key)
     }
 }

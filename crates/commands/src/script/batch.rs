@@ -1,7 +1,8 @@
 //! What follows a run of a [batch with scripts](super::members).
 //!
 //! One fetch serves all members. They then go to their shards as a batch of runs, with one decider that runs them all again, or else with
-//! [shares](super::shares). A batch is only a shortcut: whatever it cannot do, it leaves unanswered, and the first such member then runs alone. So it never waits in line.
+//! [shares](super::shares). A batch is only a shortcut: whatever it cannot do, it leaves unanswered, and the first such member then runs alone.
+//! If neither helps against its rivals, it [waits in line](super::batch_line).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use skein_data::script::{BatchRerun, RunKind, ScriptRun, decisive_keys, is_ending, seen_keys};
 use skein_data::{Answer, Key, Op, ShardId, SlotMap, Step, Transaction, Write};
 
+use super::batch_line::{MAX_CONFLICTS, Way};
 use super::members::{count, read_for};
 use super::run::Run;
 use super::{Attempt, Execution, Legacy, Next, ScriptHost};
@@ -16,24 +18,32 @@ use super::{Attempt, Execution, Legacy, Next, ScriptHost};
 /// A script that needs more rounds of keys is better off alone, where its loops are imitated.
 const MAX_RUNS: u32 = 12;
 
-/// The first conflict shows that a key changes, and the second that a decider has not helped.
-const MAX_CONFLICTS: u32 = 2;
-
 /// A decider runs no more members, since it serves nobody else meanwhile.
 const MAX_DECIDED_MEMBERS: u32 = 128;
 
-/// The end of a batch of which nothing has taken effect.
-pub(super) fn no_answers() -> Next {
-    Next::Answer(Answer::Batch(Box::default()))
-}
-
 impl Execution {
+    /// Ends a batch of which nothing has taken effect.
+    pub(super) fn give_up_batch(&mut self) -> Next {
+        self.finish(Answer::Batch(Box::default()))
+    }
+
     pub(super) fn go_on_with_batch(
         &mut self,
         mut run: Run,
         unknown_keys: &BTreeSet<Key>,
         host: &dyn ScriptHost,
     ) -> Next {
+        if self.runs > MAX_RUNS
+            || self.read_cache.is_truncated
+            || self.contention.failed_turns >= MAX_CONFLICTS
+        {
+            return self.give_up_batch();
+        }
+        match self.choose_way(&run, host) {
+            Way::InLine => return self.go_on_in_line(run, unknown_keys, host),
+            Way::OneByOne => return self.give_up_batch(),
+            Way::Together => {}
+        }
         let (slots, ran) = (host.slot_map(), count(&run.steps));
         let mut owners = self.owners(&run, slots);
         let hot_shard = owners.is_empty().then(|| self.keep_to_one_hot_shard(&mut run, slots)).flatten();
@@ -45,12 +55,8 @@ impl Execution {
             keep_members(&mut run, guesser);
             owners = self.owners(&run, slots);
         }
-        if run.steps.is_empty()
-            || self.runs > MAX_RUNS
-            || self.conflicts >= MAX_CONFLICTS
-            || self.read_cache.is_truncated
-        {
-            return no_answers();
+        if run.steps.is_empty() || self.conflicts >= MAX_CONFLICTS {
+            return self.give_up_batch();
         }
         let requirements = self.unread_requirements(&run, slots);
         let has_guessed = run.first_guess(unknown_keys).is_some();
@@ -62,8 +68,10 @@ impl Execution {
             for_decider = self.for_decider_of_batch(&mut run, has_guessed, unknown_keys, host);
         }
         if self.has_advanced && for_decider.is_none() && !(is_for_leader && self.runs == 1) {
-            let fetch = self.fetch_for_batch(run, requirements, unknown_keys, slots);
-            return fetch.map_or_else(no_answers, |fetch| self.commit(fetch.into(), host));
+            return match self.fetch_for_batch(run, requirements, unknown_keys, slots) {
+                Some(fetch) => self.commit(fetch.into(), host),
+                None => self.give_up_batch(),
+            };
         }
         self.members_sent = count(&run.steps);
         let shares = self.shares(&mut run, owners, host);
@@ -129,7 +137,7 @@ impl Execution {
     }
 
     /// The reads that would let a run foresee declines, if those are likely and its shards cannot all see them.
-    fn unread_requirements(&self, run: &Run, slots: &SlotMap) -> Vec<(Op, Key)> {
+    pub(super) fn unread_requirements(&self, run: &Run, slots: &SlotMap) -> Vec<(Op, Key)> {
         if !self.expects_declines || self.runs > 2 || run.has_one_shard(slots) {
             return Vec::new();
         }
@@ -147,20 +155,30 @@ impl Execution {
         unknown_keys: &BTreeSet<Key>,
         slots: &SlotMap,
     ) -> Option<Transaction> {
-        let members = count(&run.steps);
-        run.steps.retain(|step| !is_ending(step) && !matches!(step.op, Op::Token(_)));
-        run.steps.iter_mut().for_each(|step| step.position = 0);
-        run.fetch(reads);
-        run.fetch_ends_of_lists(members.into());
+        run.turn_into_fetch(reads);
         let first_guess = run.first_guess(unknown_keys).map(|at| run.steps[at].key.clone());
         // What the node had at hand may be old, and one such record would end the batch.
         let is_old = |key: &&Key| self.read_cache.is_worth_fetching(key) && !self.contention.is_hot(key);
         let wanted = BTreeSet::from_iter(run.decisive_keys().filter(is_old).chain(unknown_keys).cloned());
         run.ask_for(|key| wanted.contains(key));
         self.reduce_to_fetch(&mut run, first_guess.as_ref(), &wanted, slots);
-        // It may have writes, and has lost their tokens. So it must not go if there was no room to ask for anything.
-        let is_stale = run.first_guess(&BTreeSet::new()).is_some();
-        is_stale.then_some(Transaction { steps: run.steps, token: None })
+        run.into_fetch()
+    }
+}
+
+impl Run {
+    /// Makes one transaction of a batch's members, and adds `reads`.
+    pub(super) fn turn_into_fetch(&mut self, reads: Vec<(Op, Key)>) {
+        let members = count(&self.steps);
+        self.steps.retain(|step| !is_ending(step) && !matches!(step.op, Op::Token(_)));
+        self.steps.iter_mut().for_each(|step| step.position = 0);
+        self.fetch(reads);
+        self.fetch_ends_of_lists(members.into());
+    }
+
+    /// It may have writes, and has lost their tokens. So it must not go if there was no room to ask for anything.
+    pub(super) fn into_fetch(self) -> Option<Transaction> {
+        self.first_guess(&BTreeSet::new()).map(|_| Transaction { steps: self.steps, token: None })
     }
 }
 

@@ -4,17 +4,17 @@
 //! This fails if the other shards' new steps do not [fit](skein_data::script::fits), or if the script is too slow for a leader. The request then waits for a [`Turn`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use skein_data::script::{Turn, give_endings_to_decider, seen_keys};
 use skein_data::{Cost, Key, SlotMap, Step, Transaction, Write};
 
 use super::Execution;
+use super::amounts::{Amounts, ask_for_amounts, hash_of};
 use super::read_cache::ReadCache;
 use super::run::Run;
 use crate::heat::is_comparable;
-use crate::hot_keys::KeyRecords;
+use crate::hot_keys::{HotKeys, KeyRecords};
 use crate::node::ScriptHost;
 
 /// A request takes a turn once it has lost this many conflicts, or one at hot keys of several shards that lend nothing. Before, it may only have needed a decider.
@@ -46,11 +46,13 @@ pub(super) struct Contention {
     is_out_of_turn: bool,
     /// That attempt came in a turn, and should commit.
     should_commit: bool,
-    /// Such an attempt has been stale.
-    has_failed_in_turn: bool,
+    /// How many such attempts have been stale.
+    pub failed_turns: u32,
     has_had_turn: bool,
     /// Those of its last run in line.
     traces: Option<Traces>,
+    /// Those of its last run after a conflict.
+    amounts: Option<Amounts>,
 }
 
 /// What tells one run from another.
@@ -64,12 +66,6 @@ struct Traces {
     hot_reads: u64,
 }
 
-fn hash_of(items: impl Iterator<Item = impl Hash>) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    items.for_each(|item| item.hash(&mut hasher));
-    hasher.finish()
-}
-
 impl Contention {
     pub(super) fn is_hot(&self, key: &Key) -> bool {
         self.changed.contains(key) || self.recalled.contains_key(key)
@@ -80,7 +76,7 @@ impl Contention {
     fn decider<'a>(&self, run: &'a Run, may_borrow: bool, host: &dyn ScriptHost) -> Option<&'a Key> {
         let slots = host.slot_map();
         let turn_shard = self.turn.as_ref().map(|turn| slots.shard_of(&turn.key));
-        let is_protected = |key: &Key| self.has_failed_in_turn && Some(slots.shard_of(key)) == turn_shard;
+        let is_protected = |key: &Key| self.failed_turns > 0 && Some(slots.shard_of(key)) == turn_shard;
         let keys = || run.decisive_keys().filter(|key| !is_protected(key));
         let is_crowded =
             |key| host.hot_keys().is_some_and(|hot| hot.heat.is_crowded(key, host.monotonic_us()));
@@ -127,6 +123,9 @@ impl Contention {
         if is_whole {
             self.note_attempt(run, began_us, host);
         }
+        let has_other_amounts =
+            is_whole && may_borrow(program) && self.note_amounts(run, program, host).is_some();
+        let must_wait = prefers_lines(host) && !run.has_one_shard(host.slot_map());
         let is_starved = !self.changed.is_empty()
             && (conflicts
                 >= if may_borrow(program) { CONFLICTS_DESPITE_LOANS } else { CONFLICTS_BEFORE_TURN }
@@ -150,17 +149,19 @@ impl Contention {
                 }
                 key
             } else {
-                run.decisive_keys().find(|key| self.is_hot(key) && hot.needs_turn(key, eval.sha1, now_us))?
+                let needs_turn = |key| must_wait || hot.needs_turn(key, eval.sha1, now_us);
+                run.decisive_keys().find(|&key| self.is_hot(key) && needs_turn(key))?
             };
             if conflicts < CONFLICTS_BEFORE_LAST_RESORT
                 && hot.keys_lost_at(eval.sha1, now_us) > MAX_KEYS_WITH_LINES
             {
                 return None;
             }
-            let (key, request) = (key.clone(), hot.next_turn());
-            self.turn = Some(Turn { key, request, began_us, running_us, is_held: false, is_ending: false });
+            self.join_line(key.clone(), began_us, hot);
         }
-        self.keep_line_if_needed(run, program, host);
+        if !has_other_amounts {
+            self.keep_line_if_needed(run, program, host);
+        }
         let turn = self.turn.as_mut()?;
         // A fetch does not bring the keys that have changed meanwhile, so it would waste the turn. Only a second one waits.
         self.is_out_of_turn = !is_whole && !turn.is_held && !self.is_out_of_turn;
@@ -168,8 +169,41 @@ impl Contention {
             return None;
         }
         self.should_commit = turn.is_held && is_whole;
-        (turn.running_us, turn.is_ending) = (running_us, self.should_commit && !self.has_failed_in_turn);
+        (turn.running_us, turn.is_ending) = (running_us, self.should_commit && self.failed_turns == 0);
         Some(turn.clone())
+    }
+
+    pub fn join_line(&mut self, key: Key, began_us: u64, hot: &HotKeys) {
+        let request = hot.next_turn();
+        self.turn = Some(Turn { key, request, began_us, running_us: 0, is_held: false, is_ending: false });
+    }
+
+    pub fn is_in_line(&self) -> bool {
+        self.turn.is_some()
+    }
+
+    pub fn has_turn(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| turn.is_held)
+    }
+
+    /// The turn for a batch's next attempt. If that `is_last`, it ends the turn.
+    pub fn turn_of_batch(&mut self, is_last: bool, running_us: u64) -> Option<Turn> {
+        let turn = self.turn.as_mut()?;
+        (self.should_commit, turn.is_ending, turn.running_us) = (is_last, is_last, running_us);
+        Some(turn.clone())
+    }
+
+    /// Has the node's requests with this script [borrow](super::amounts), if only its amounts differ from the last run's.
+    fn note_amounts(&mut self, run: &Run, program: &Transaction, host: &dyn ScriptHost) -> Option<()> {
+        self.changed.first()?;
+        let new = Amounts::of(run, |key| self.is_hot(key));
+        let last = std::mem::replace(&mut self.amounts, new)?;
+        let (hot, eval) = host
+            .hot_keys()
+            .zip(program.scripts().next())
+            .filter(|_| new.is_some_and(|new| new.are_all_that_differs(last)))?;
+        self.changed.iter().for_each(|key| hot.note_amounts(key, eval.sha1));
+        Some(())
     }
 
     /// Counts the keys that `run` may contend for. One that reads one shard has its decider anyway, and is spared that until it knows of a hot key.
@@ -212,7 +246,7 @@ impl Contention {
     pub fn on_stale(&mut self, changed: Vec<Key>) -> bool {
         self.changed.extend(changed);
         let Some(turn) = self.turn.as_mut().filter(|_| !self.is_out_of_turn) else { return false };
-        self.has_failed_in_turn |= self.should_commit;
+        self.failed_turns += u32::from(self.should_commit);
         // It may have lost its turn, and must then ask again.
         turn.is_held = !self.should_commit;
         !std::mem::replace(&mut self.has_had_turn, true)
@@ -240,6 +274,10 @@ impl Contention {
 /// Whether its decider takes loans. The shared parts of merged scripts are not lent.
 fn may_borrow(program: &Transaction) -> bool {
     program.may_be_revised() && !program.scripts().any(|eval| eval.is_merged)
+}
+
+fn prefers_lines(host: &dyn ScriptHost) -> bool {
+    host.hot_keys().is_some_and(|hot| hot.prefers_lines)
 }
 
 fn heat(key: &Key, host: &dyn ScriptHost) -> u32 {
@@ -271,13 +309,14 @@ impl Execution {
     ) -> Option<Box<[Write]>> {
         let slots = host.slot_map();
         if !self.may_run_elsewhere(run)
+            || prefers_lines(host)
             || !run.writes()
             || (self.program.token.is_none() && run.has_one_shard(slots))
         {
             return None;
         }
         // A decider has not helped, and would keep the other shards' keys locked for longer.
-        if self.contention.turn.is_some() && !self.contention.has_failed_in_turn {
+        if self.contention.is_in_line() && self.contention.failed_turns == 0 {
             return None;
         }
         let Some(key) = self.contention.decider(run, may_borrow(&self.program), host).cloned() else {
@@ -299,7 +338,13 @@ impl Execution {
         if (has_guessed && !may_guess) || (run.has_failed() && (has_guessed || !elsewhere.is_empty())) {
             return None;
         }
-        let records = self.contention.records_of(elsewhere, MAX_DECIDED_BYTES, &self.read_cache, host)?;
+        let mut records = self.contention.records_of(elsewhere, MAX_DECIDED_BYTES, &self.read_cache, host)?;
+        let sha1 = self.program.scripts().next().map(|eval| eval.sha1).filter(|_| may_borrow(&self.program));
+        if host.hot_keys().zip(sha1).is_some_and(|(hot, sha1)| hot.chooses_amounts(&key, sha1)) {
+            // A decider waits for loans only if it has been told of some record. Theirs replace these.
+            let asked = ask_for_amounts(run, |key| slots.shard_of(key) != shard);
+            records = records.into_iter().chain(asked.into_iter().map(|key| (key, None))).collect();
+        }
         give_endings_to_decider(&key, slots, &mut run.steps);
         Some(records)
     }

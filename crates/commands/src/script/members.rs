@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use skein_data::limits::{MAX_OUTPUT_BYTES, MAX_STEPS};
 use skein_data::script::{Recorder, Source, decisive_keys};
 use skein_data::{
-    Condition, HashOp, Key, Op, Part, Record, Rejection, ShardId, ShardTime, SlotMap, Step, TokenWindow,
-    Transaction, Verdict, Write,
+    CollectionOp, Condition, HashOp, Key, Op, Part, Record, Rejection, ShardId, ShardTime, SlotMap, Step,
+    TokenWindow, Transaction, Verdict, Write,
 };
 
 use super::run::{self, CpuClock, Limits, Run, times_needed};
@@ -150,21 +150,34 @@ impl<'a> Earlier<'a> {
         true
     }
 
-    /// A read, and the expectation of a result with which one of the requirements is false. None counts that follows a write of its key.
+    /// A read, and the expectation of a result with which one of the requirements is false. Only adds to its value may come before it.
     fn cause_of_decline(&self, steps: &[Step]) -> Option<Vec<Step>> {
         let source: &dyn Source = self;
         steps.iter().enumerate().find_map(|(at, step)| {
             let Op::Require(condition) = &step.op else { return None };
-            let is_written = |earlier: &Step| earlier.op.writes() && earlier.key == step.key;
-            if !self.checks_writes(&step.key) || steps[..at].iter().any(is_written) {
+            let writes =
+                || steps[..at].iter().filter(|earlier| earlier.op.writes() && earlier.key == step.key);
+            if !self.checks_writes(&step.key) || !writes().all(|write| adds_to(&write.op, condition)) {
                 return None;
             }
             let read = Step { op: read_for(condition), key: step.key.clone(), ..*step };
             let expectation = self.recording(vec![read], |recorder| recorder.finish())?;
-            let part = Part { steps: [&expectation[..], &steps[at..=at]].concat(), ..Part::default() };
+            let steps = expectation.iter().chain(writes()).chain([step]).cloned().collect();
+            let part = Part { steps, ..Part::default() };
             let verdict = skein_data::certify(&part, TokenWindow::default(), &source);
             matches!(verdict, Verdict::No(Rejection::Declined { .. })).then_some(expectation)
         })
+    }
+}
+
+/// Whether a write only adds to what the condition tests, as a sale does before it finds that no seat was left.
+fn adds_to(write: &Op, condition: &Condition) -> bool {
+    match (write, condition) {
+        (Op::Collection(op), Condition::Field(test)) => {
+            matches!(&**op, CollectionOp::Hash(HashOp::Increment(field, _)) if *field == test.0)
+        }
+        (_, Condition::Field(_)) => false,
+        _ => matches!(write, Op::Increment(_) | Op::Add(_)),
     }
 }
 

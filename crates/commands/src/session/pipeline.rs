@@ -341,7 +341,7 @@ impl Pipeline {
         let mut combination = Combination::new(
             self.window.units(),
             !self.watches.is_empty(),
-            self.script_batches.begin_round(),
+            self.script_batches.begin_round(node),
             node,
         );
         for entry in self.sociable(node) {

@@ -101,6 +101,9 @@ impl Window {
 /// The longest pause of [`ScriptBatches`], in rounds.
 const MAX_PAUSE_ROUNDS: u8 = 63;
 
+/// All pauses end at multiples of this on the wall clock. Otherwise each connection's batch would be spoiled by the others' single scripts, for good.
+const EPOCH_US: u64 = 500_000;
+
 /// Whether scripts may form a batch. One that gets no further than its first member has taken longer than that would have
 /// alone, and the next is likely to fare alike. So they back off exponentially.
 #[derive(Default)]
@@ -108,11 +111,18 @@ pub(super) struct ScriptBatches {
     pub is_running: bool,
     pause_rounds: u8,
     rounds_left: u8,
+    epoch: u64,
 }
 
 impl ScriptBatches {
     /// Returns whether this round may be one.
-    pub fn begin_round(&mut self) -> bool {
+    pub fn begin_round(&mut self, node: &dyn NodeInfo) -> bool {
+        if self.pause_rounds > 1 {
+            let epoch = node.unix_us() / EPOCH_US;
+            if std::mem::replace(&mut self.epoch, epoch) != epoch {
+                self.rounds_left = 0;
+            }
+        }
         let is_paused = self.rounds_left > 0;
         (self.is_running, self.rounds_left) = (false, self.rounds_left.saturating_sub(1));
         !is_paused

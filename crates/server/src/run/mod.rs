@@ -266,7 +266,9 @@ fn start_threads(
     let spawner = Spawner { batching_delay: Arc::default(), shutdown: shutdown.clone() };
     let prefetcher = disk.start_prefetcher()?;
 
-    let (membership, scripts) = (connector.membership.clone(), Default::default());
+    let (membership, mut scripts) =
+        (connector.membership.clone(), skein_commands::script::ScriptCache::default());
+    scripts.hot_keys.prefers_lines = membership.config.delivery == skein_protocol::Order::Total;
     let handles = frontend::Handles {
         host: Arc::new(SessionHost {
             slots: membership.config.slot_map(),
@@ -275,7 +277,7 @@ fn start_threads(
             stats: stats.clone(),
             replica: host.replica.clone(),
             store,
-            scripts,
+            scripts: Arc::new(scripts),
             key_counts,
             traffic: host.frontends.traffic.clone(),
             runtime: connector.runtime.clone(),

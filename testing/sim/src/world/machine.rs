@@ -208,6 +208,8 @@ impl World {
         let rollback_tolerance = self.rollback_tolerances[usize::from(node.shard)];
         self.machine_mut(node).rollback_tolerance = rollback_tolerance;
         let (me, &Machine { generation, is_learner, .. }) = (self.replica_on(node), self.machine(node));
+        let mut hot_keys = skein_commands::script::HotKeys::default();
+        hot_keys.prefers_lines = self.settings.order == skein_protocol::Order::Total;
         let mut settings = Settings {
             generation,
             rollback_tolerance,
@@ -239,7 +241,7 @@ impl World {
             admission: Rc::new(admission.into()),
             has_new_requests: false,
             impatient_until_us: 0,
-            hot_keys: Default::default(),
+            hot_keys,
             inputs: VecDeque::new(),
             work: None,
             turn: None,

@@ -13,7 +13,7 @@ const TICKET: &str = "local n = redis.call('INCRBY', KEYS[1], 1) redis.call('ADD
 const TWO_COUNTERS: &str =
     "local _ = redis.call('INCRBY', KEYS[3], 1) return redis.call('INCRBY', KEYS[1], 1)";
 
-/// At this level two counters need turns.
+/// At this level two counters need turns, and so does a price that a counter chooses.
 const WITHOUT_LOANS: Level = Level::OLDEST;
 
 /// Buyers who each send their next order as soon as the last is answered.
@@ -38,6 +38,10 @@ impl Crowd {
     pub fn at(level: Level, source: &str, buyers: usize, preparation: &str) -> TestResult<Self> {
         let mut cluster = TestCluster::new(settings(3))?;
         cluster.level = level;
+        Self::on(cluster, source, buyers, preparation)
+    }
+
+    pub fn on(mut cluster: TestCluster, source: &str, buyers: usize, preparation: &str) -> TestResult<Self> {
         for buyer in 0..buyers {
             cluster.ask("s0a", &preparation.replace("wallet", &wallet(buyer)))?;
         }
@@ -196,7 +200,7 @@ fn scripts_that_no_decider_can_help_take_turns() -> TestResult {
         (both, "set wallet 900", 18),
         (slow, "set wallet 900", 8),
     ] {
-        let level = if source == TWO_COUNTERS { WITHOUT_LOANS } else { Level::NEWEST };
+        let level = if [TWO_COUNTERS, priced].contains(&source) { WITHOUT_LOANS } else { Level::NEWEST };
         let crowd = Crowd::at(level, source, 27, preparation)?.sell(600, 27 * delays_each);
         let crowd = crowd.map_err(|error| format!("`{source}` after `{preparation}`: {error}"))?;
         ensure(crowd.times(Mark::TurnGranted) > 0, "no turn")?;

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 
 use skein_data::{Answer, Output};
 use skein_protocol::{NodeId, Settings};
+use skein_sim::world::Conditions;
 
-use crate::cluster::{DELAY_US, TestCluster, TestResult, node, settings};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
 /// Its followers, the other shard's replicas, and the delegate.
 const LISTENERS: [&str; 6] = ["s1b", "s1c", "s0a", "s0b", "s0c", "s2a"];
@@ -252,4 +253,26 @@ fn a_leader_asks_for_a_lost_vote_after_a_timestamp_has_risen_and_fallen_back() -
     cluster.world.cut(third, asker, 3 * DELAY_US);
     cluster.run(LONG_US)?;
     cluster.committed_after_us(write).map(drop)
+}
+
+/// Shard 0's proposal wins under both leaders of shard 1. The second commits another append first, and its own vote is lost.
+#[test]
+fn a_deposed_leaders_vote_does_not_count_for_its_successors_proposal() -> TestResult {
+    let mut cluster = TestCluster::new(settings(2))?;
+    cluster.world.set_clock(node("s0a")?, 5_000_000);
+    for follower in [node("s1b")?, node("s1c")?] {
+        cluster.world.cut(node("s1a")?, follower, 100 * DELAY_US);
+        cluster.world.hold(node("s0b")?, follower, 250 * DELAY_US);
+        cluster.world.hold(node("s0a")?, follower, 280 * DELAY_US);
+    }
+    let both = cluster.ask("s0b", "append x0 a, append x1 a")?;
+    cluster.run(5 * DELAY_US)?;
+    cluster.world.crash(node("s1a")?, 0);
+    cluster.world.set_conditions(Conditions::exact(DELAY_US).losing("vote"));
+    cluster.run(200 * DELAY_US)?;
+    cluster.call("s1b", "append x1 b")?;
+    cluster.run(150 * DELAY_US)?;
+    cluster.world.set_conditions(Conditions::exact(DELAY_US));
+    let lengths = cluster.wait_for(both)?;
+    ensure(lengths == [Output::Integer(1), Output::Integer(2)], lengths)
 }

@@ -74,6 +74,42 @@ fn the_seat_may_be_written_on_the_riders_shard() -> TestResult {
     Ok(())
 }
 
+const RISING_FARE: &str = "local seat = redis.call('INCRBY', KEYS[1], 1) local fare = 1 + seat % 7";
+
+#[test]
+fn the_seat_may_choose_the_fare() -> TestResult {
+    for payment in [
+        "redis.call('REQUIRE', KEYS[2], 'GE', fare) redis.call('ADD', KEYS[2], -fare)",
+        "redis.call('INCRBY', KEYS[2], -fare) redis.call('RPUSH', KEYS[2] .. 'list', seat)",
+        "if tonumber(redis.call('GET', KEYS[2])) >= fare then redis.call('INCRBY', KEYS[2], -fare) end",
+        "redis.call('HINCRBY', KEYS[2] .. 'account', 'owed', fare)",
+        "redis.call('ADD', KEYS[2], -fare) redis.call('ADD', KEYS[3], fare)",
+    ] {
+        is_fast(&format!("{RISING_FARE} {payment} return seat"), 10)?;
+    }
+    Ok(())
+}
+
+/// Some buyers share a wallet, and all run out of money.
+#[test]
+fn each_pays_the_fare_of_its_own_seat_whichever_leader_dies() -> TestResult {
+    let source = format!(
+        "{RISING_FARE} redis.call('REQUIRE', KEYS[2], 'GE', fare) redis.call('ADD', KEYS[2], -fare) return seat"
+    );
+    for (victim, delays) in ["s0a", "s1a"].into_iter().flat_map(|it| (80..88).map(move |at| (it, at))) {
+        let mut crowd = Crowd::new(&source, 18, "set wallet 40")?;
+        crowd.sharing = 3;
+        crowd.run(delays, true)?;
+        ensure(crowd.times(Mark::Lent) > 0, "no loan")?;
+        crowd.cluster.world.crash(node(victim)?, 0);
+        crowd.run(250, true)?;
+        crowd.run(500, false)?;
+        ensure(crowd.answers.iter().any(|(_, seat, _)| seat.is_none()), "no decline")?;
+        crowd.cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_search_for_a_seat_may_come_before_the_payment() -> TestResult {
     let search = "local seat = redis.call('INCRBY', KEYS[1], 1) for _ = 1, seat % 5 do redis.call('EXISTS', KEYS[1]) end";

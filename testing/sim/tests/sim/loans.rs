@@ -1,9 +1,10 @@
 //! Sales with hot keys on a second shard, which lends them to the decider.
 
-use skein_data::{Level, parse_integer};
-use skein_protocol::Mark;
+use skein_data::{Level, parse_integer, slot_of};
+use skein_protocol::{Mark, MoveOrder, Order, Settings};
+use skein_sim::world::Conditions;
 
-use crate::cluster::{DELAY_US, TestResult, ensure, node};
+use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 use crate::contention::Crowd;
 use crate::hot_sales::{is_fast, is_fast_after, sale};
 
@@ -148,6 +149,98 @@ fn a_sudden_crowd_for_two_legs_is_served_without_a_refusal() -> TestResult {
         let sold = crowd.answers.iter().filter(|(_, seat, _)| seat.is_some()).count();
         println!("{sold} {longest:?}");
         ensure(sold == 900 && longest < Some(500), (line, sold, longest))?;
+    }
+    Ok(())
+}
+
+/// Some sales are proposed at the lender before its key has gone, and have their turns afterwards.
+#[test]
+fn a_chain_outlasts_a_move_of_its_key() -> TestResult {
+    for delays in 0..10 {
+        let mut crowd = Crowd::new(&sale(SECOND_LEG), 27, "set wallet 900")?;
+        start_chain(&mut crowd, delays)?;
+        let (leg, lender) = (crowd.cluster.key("n1")?, node("s1a")?);
+        let slot = slot_of(&leg.name);
+        crowd
+            .cluster
+            .world
+            .move_slots(lender, MoveOrder { first: slot, last: slot, to: 2, bytes_per_s: u64::MAX });
+        crowd.run(150, true)?;
+        crowd.run(300, false)?;
+        ensure(crowd.cluster.world.slot_map(lender).shard_of(&leg) == 2, "no move")?;
+        let legs = crowd.cluster.call("s2c", "get n0, get n1")?;
+        ensure(legs[0] == legs[1], (delays, legs))?;
+        crowd.cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
+/// Every attempt of several shards takes its turn with all others there, so a crowd must wait outside the shards.
+#[test]
+fn a_crowd_gets_nobody_refused_under_total_order() -> TestResult {
+    for line in
+        ["", SECOND_LEG, "redis.call('RPUSH', KEYS[3], seat)", "redis.call('RPUSH', KEYS[2] .. 'list', seat)"]
+    {
+        let mut cluster =
+            TestCluster::with_delay(Settings { order: Order::Total, ..settings(3) }, 3 * DELAY_US)?;
+        for buyer in 0..108 {
+            cluster.call("s0a", &format!("set w{buyer}_{} 9000", 1 + buyer % 2))?;
+        }
+        let (mut crowd, mut others) = (Crowd::on(cluster, &sale(line), 108, "")?, Vec::new());
+        crowd.run(500, true)?;
+        crowd.cluster.world.pause(node("s1a")?, 500 * DELAY_US);
+        crowd.run(2_000, true)?;
+        crowd.answers.clear();
+        for delegate in crowd.delegates.repeat(3) {
+            others.push(crowd.cluster.ask(delegate, "set x0 a, set x1 a, set x2 a")?);
+            crowd.run(100, true)?;
+        }
+        let sold = crowd.answers.iter().filter(|(_, seat, _)| seat.is_some()).count();
+        ensure(sold == crowd.answers.len() && sold > 120, (line, sold, crowd.answers.len()))?;
+        others.into_iter().try_for_each(|other| crowd.cluster.wait_for(other).map(drop))?;
+    }
+    Ok(())
+}
+
+/// In the key `n1{c}`, the hash of a name of 32 bytes that begins so does not depend on the next 8.
+const COLLIDING: &str = r"\076\085\178\098\205\117\195\012";
+
+/// A revised part can store such names, since its lender has certified others.
+#[test]
+fn any_number_of_colliding_names_can_be_copied() -> TestResult {
+    let source = format!(
+        "for n = 1, 12 do redis.call('HSET', KEYS[1], '{COLLIDING}' .. string.format('%08d', n) .. string.rep('.', 16), n) end
+         redis.call('RENAME', KEYS[1], KEYS[2]) return redis.call('HLEN', KEYS[2])"
+    );
+    for (level, fields) in [(Level::OLDEST, None), (Level::DATABASES, Some(12))] {
+        let mut cluster = TestCluster::new(settings(3))?;
+        cluster.level = level;
+        let copy = cluster.eval("s1a", &source, &["other1", "n1"].map(String::from))?;
+        cluster.run(100 * DELAY_US)?;
+        ensure(cluster.number(copy) == fields, cluster.world.reply(copy))?;
+    }
+    Ok(())
+}
+
+/// The lender hears of no outcome, and so cannot tell how full its pages have become.
+#[test]
+fn a_chain_adds_no_more_names_than_a_page_has_room_for() -> TestResult {
+    for (members, expected) in [("seat", 200..=256), ("seat, 'a', 'b', 'c', 'd'", 0..=0)] {
+        let source = sale(&format!("redis.call('SADD', KEYS[3], {members})"));
+        let mut crowd = Crowd::new(&source, 18, "set wallet 900")?;
+        crowd.run(100, true)?;
+        crowd.run(50, false)?;
+        crowd.cluster.world.set_conditions(Conditions::exact(DELAY_US).losing("outcome"));
+        crowd.cluster.lines.clear();
+        for buyer in 0..400 {
+            let keys = ["n0".into(), format!("w{}_2", 1 + 2 * (buyer % 9)), "n1".into()];
+            crowd.cluster.eval(crowd.delegates[buyer % 9], &source, &keys)?;
+        }
+        crowd.run(10, false)?;
+        ensure(
+            expected.contains(&crowd.times(Mark::ChainFollowed)),
+            (members, crowd.times(Mark::ChainFollowed)),
+        )?;
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 
 mod absences;
 mod backlogs;
+mod batch_lines;
 mod batches;
 mod blocking;
 mod borrowing;

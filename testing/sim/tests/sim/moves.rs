@@ -476,6 +476,20 @@ fn a_late_flip_fails_at_a_source_that_has_cancelled_whether_or_not_another_move_
     }
 }
 
+/// A chunk whose answer was lost comes again. Counted twice, it would let a flip pass for a target that lacks the next.
+#[test]
+fn a_target_takes_each_chunk_only_in_its_turn() {
+    let mut target = Ownership::new(1, &settings(2).slots, Default::default());
+    let control = |action| Control { handover: Handover { first: 0, last: 9, from: 0, to: 1 }, action };
+    let load = |number| control(ControlOp::Load { id: 1, number, shift_ms: 0, rows: Default::default() });
+    let at = Timestamp { counter: 1, ..Default::default() };
+    target.apply(&control(ControlOp::Begin), at);
+    target.apply(&load(0), at);
+    let [again, due, early] = [0, 1, 2].map(|number| target.certify(&load(number), Default::default(), at));
+    let asks_for_next = Verdict::No(Rejection::Declined { position: 1 });
+    assert!(matches!(due, Verdict::Yes(_)) && again == asks_for_next && early == asks_for_next);
+}
+
 #[test]
 fn no_seed_with_moves_fails() {
     let jobs = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));

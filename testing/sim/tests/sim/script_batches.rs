@@ -8,38 +8,40 @@ use skein_sim::sessions::{Connection, FIRST_SALES_SEED, Sessions};
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
-const LINK_MS: u64 = 4;
+pub const LINK_MS: u64 = 4;
 
 /// The replies to one sale.
-const REPLIES: usize = 4;
+pub const REPLIES: usize = 4;
 
-struct Stage {
-    cluster: TestCluster,
-    sessions: Sessions,
-    orders: usize,
+pub struct Stage {
+    pub cluster: TestCluster,
+    pub sessions: Sessions,
+    pub orders: usize,
+    /// What else each sale does.
+    pub last_line: &'static str,
 }
 
 impl Stage {
-    fn new() -> TestResult<Self> {
+    pub fn new() -> TestResult<Self> {
         Self::at(Level::NEWEST)
     }
 
     fn at(level: Level) -> TestResult<Self> {
         let cluster = TestCluster::with_delay(Settings { level, ..settings(3) }, LINK_MS * 1_000)?;
-        let mut stage = Self { cluster, sessions: Sessions::default(), orders: 0 };
+        let mut stage = Self { cluster, sessions: Sessions::default(), orders: 0, last_line: "" };
         stage.ask("MSET wallet:{b} 1000000 wallet:{c} 1000000")?;
         Ok(stage)
     }
 
-    fn connect(&mut self, to: &str) -> TestResult<Connection> {
+    pub fn connect(&mut self, to: &str) -> TestResult<Connection> {
         Ok(self.sessions.connect(&self.cluster.world, node(to)?))
     }
 
-    fn run(&mut self, ms: u64) -> TestResult {
+    pub fn run(&mut self, ms: u64) -> TestResult {
         Ok(self.sessions.run(&mut self.cluster.world, ms * 1_000)?)
     }
 
-    fn ask(&mut self, command: &str) -> TestResult<String> {
+    pub fn ask(&mut self, command: &str) -> TestResult<String> {
         let connection = self.connect("s1c")?;
         self.sessions.send(connection, &format!("{command}\r\n"));
         self.run(80 * LINK_MS)?;
@@ -47,9 +49,12 @@ impl Stage {
     }
 
     /// Draws a seat on the train with this tag, and pays from `wallet`.
-    fn sell(&mut self, client: Connection, train: &str, wallet: &str) {
-        let script = "local seat = redis.call('INCR', KEYS[1]) redis.call('REQUIRE', ARGV[1], 'GE', 1) \
-            redis.call('ADD', ARGV[1], -1) return seat";
+    pub fn sell(&mut self, client: Connection, train: &str, wallet: &str) {
+        let script = format!(
+            "local seat = redis.call('INCR', KEYS[1]) redis.call('REQUIRE', ARGV[1], 'GE', 1) \
+             redis.call('ADD', ARGV[1], -1) {} return seat",
+            self.last_line
+        );
         self.orders += 1;
         let once = format!("ONCE {{{train}}}{} SENT 1000", self.orders);
         let block = format!("MULTI\r\n{once}\r\nEVAL \"{script}\" 1 train:{{{train}}} {wallet}\r\nEXEC\r\n");
@@ -57,14 +62,14 @@ impl Stage {
     }
 
     /// The seat of each sale that has been answered, or 0.
-    fn seats(&self, client: Connection) -> Vec<usize> {
+    pub fn seats(&self, client: Connection) -> Vec<usize> {
         let replies = self.sessions.replies(client).chunks_exact(REPLIES);
         let seat = |text: &str| text.strip_prefix("*2 +OK :")?.parse().ok();
         replies.map(|replies| seat(&replies[REPLIES - 1].text).unwrap_or(0)).collect()
     }
 
     /// Runs until all sales have been answered. Returns how many message delays that took.
-    fn delays_until_answered(&mut self, clients: &[Connection]) -> TestResult<u64> {
+    pub fn delays_until_answered(&mut self, clients: &[Connection]) -> TestResult<u64> {
         for delays in 0..20_000 {
             if clients.iter().map(|&client| self.seats(client).len()).sum::<usize>() == self.orders {
                 return Ok(delays);
@@ -75,7 +80,7 @@ impl Stage {
     }
 
     /// Checks that each client's seats rise, and that each of `sold` seats has gone to one of them.
-    fn audit(&mut self, clients: &[Connection], sold: usize) -> TestResult {
+    pub fn audit(&mut self, clients: &[Connection], sold: usize) -> TestResult {
         let own = |&client: &Connection| Vec::from_iter(self.seats(client).into_iter().filter(|&it| it > 0));
         let seats = Vec::from_iter(clients.iter().map(own));
         let all = seats.concat();
@@ -114,6 +119,25 @@ fn a_decider_lets_several_connections_sell_on_one_train() -> TestResult {
         let delays = stage.delays_until_answered(&clients)?;
         ensure(delays < 400, (declined_every, delays))?;
         stage.audit(&clients, 2_000 - 2_000 / declined_every)?;
+    }
+    Ok(())
+}
+
+/// Each sale draws a seat before it finds that there was none. The next must not count on that draw.
+#[test]
+fn a_train_that_has_sold_out_declines_a_whole_batch_in_one_round() -> TestResult {
+    for last_line in [
+        "redis.call('REQUIRE', KEYS[1], 'LE', 100)",
+        "assert(redis.call('HINCRBY', 'left:{c}', 'f', -1)) redis.call('REQUIRE', 'left:{c}', 'FIELD', 'f', 'GE', -100)",
+    ] {
+        let mut stage = Stage { last_line, ..Stage::new()? };
+        let client = stage.connect("s0b")?;
+        (0..1_000).for_each(|_| stage.sell(client, "a", "wallet:{b}"));
+        let delays = stage.delays_until_answered(&[client])?;
+        let declined =
+            stage.sessions.replies(client).iter().filter(|it| it.text.starts_with("-DECLINED")).count();
+        ensure(delays < 150 && declined == 900, (last_line, delays, declined))?;
+        stage.audit(&[client], 100)?;
     }
     Ok(())
 }
@@ -160,7 +184,7 @@ fn sales_keep_their_order_whenever_a_leader_dies() -> TestResult {
 }
 
 /// Has each client sell on the three trains in turn. Every tenth sale is declined.
-fn sell_on_three_trains(stage: &mut Stage, clients: &[Connection], each: usize) {
+pub fn sell_on_three_trains(stage: &mut Stage, clients: &[Connection], each: usize) {
     for order in 0..each {
         let wallet = ["wallet:{b}", "wallet:{c}", "empty:{c}"][if order % 10 == 9 { 2 } else { order % 2 }];
         clients.iter().for_each(|&client| stage.sell(client, ["a", "b", "c"][order % 3], wallet));
@@ -168,7 +192,7 @@ fn sell_on_three_trains(stage: &mut Stage, clients: &[Connection], each: usize) 
 }
 
 /// Checks that on each train each client's seats rise, and that each seat has gone to one of them. Returns how many those are.
-fn audit_three_trains(stage: &mut Stage, clients: &[Connection]) -> TestResult<usize> {
+pub fn audit_three_trains(stage: &mut Stage, clients: &[Connection]) -> TestResult<usize> {
     let mut sold = 0;
     for (at, train) in ["a", "b", "c"].into_iter().enumerate() {
         let own = |&client: &Connection| {
