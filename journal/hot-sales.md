@@ -82,7 +82,7 @@ The hot shard with the lowest number now decides, and the others [lend](../crate
 ## Checks
 
 The seeds' scripts now write drawn values elsewhere, and half of the contended seeds have two hot shards. About 20,000 seeds passed with loans, also with moves, resizing, databases, lifetimes and real storage.
-The exhaustive search has 12 new cases, with revisions, loans and lifetimes on either shard. They ran without a stall only.
+The exhaustive search has 12 new cases, with revisions, loans and lifetimes on either shard. They ran without a stall only. With one, each of the three that were tried outgrew 19 GB.
 There are 23 new mutants. `skein bench --event` has the sales, and a cluster test runs two of them, with all four copies, through paused and killed leaders on both sides.
 
 Two counters no longer need turns, so the tests of turns run that script at level 3. A queue of jobs no longer fails on 3 ms links, so the test of that open bug has 4 ms.
@@ -112,4 +112,4 @@ Two counters no longer need turns, so the tests of turns run that script at leve
 - **A hot value that chooses a key** on another shard still waits in line.
 - **Batches and shared pipelines get no loans,** and batches no revisions. They [take turns](batches-in-line.md).
 
-Two bugs of loans have since been fixed: [under total order](bugs/crowd-fills-the-total-order.md), and [after a forced recovery](bugs/lender-stops-after-a-forced-recovery.md).
+Two bugs have their own files: [under total order](bugs/crowd-fills-the-total-order.md), and [after a forced recovery](bugs/lender-stops-after-a-forced-recovery.md).

@@ -1,6 +1,6 @@
 # Under total order, a crowd of scripts got everybody refused
 
-Status: fixed.
+Status: fixed for crowds at hot keys. Other overloads under total order remain.
 
 ## How it showed
 
@@ -20,6 +20,9 @@ Under total order no shard decides a script. Those with a hot key and several sh
 ## Test
 
 `a_crowd_gets_nobody_refused_under_total_order` in `testing/sim/tests/sim/loans.rs`.
+
+The run on real processes was repeated once, on four cores of a machine whose load was 250. One of its two waits for healing still took over a minute, where both had before.
+Only 135 requests waited in line there, and plain ones were refused as often as scripts. So that load is too much for total order even without its crowds, or there is a second cause.
 
 ## Cost
 

@@ -500,7 +500,7 @@ mod no_course_of_scripts_breaks_an_invariant {
     script_cases!(OneKey, false);
 }
 
-/// CI allows this and the next two no stall, for the sake of its time.
+/// CI allows this and the next two no stall. With one, a single case outgrows 19 GB.
 mod no_revision_breaks_an_invariant {
     script_cases!(Copy, false);
 }
