@@ -1,6 +1,6 @@
 # Memory for the tables of a large store
 
-Status: current. [Three replicas of 22 GB](#three-replicas-on-machines-of-their-own) meet the aim for reads, and miss those for the rate, the waits and the start.
+Status: current. [Three replicas of 22 GB](#three-replicas-on-machines-of-their-own) meet the aim for reads, and miss those for the waits and the start. The rate is not shown.
 
 **Problem.** With 33 GB of [small rows](a-full-store.md) and the default `memory`, a booking made 10 to 16 read calls in place of one. A shard's highest rate was 35 to 53% of an empty store's, and its first
 commit after a reboot came after 11 to 16 s. There were four causes.
@@ -39,22 +39,24 @@ They used 62.5 and 62.7 µs a booking on average. The differences were +0.6, +0.
 
 ## Three replicas on machines of their own
 
-These are release builds of 2872b213, on virtual machines with shared hosts and a tunnel for a network. A disk has room for 25.7 GB, so **the store has 21.8 GB and 175 million keys, not 33 GB.**
-It was [grown directly](growing-a-store.md), with the default `memory`. The page cache could take 6 GB on two cores, and 10 on three. These are all the runs, and every audit was clean.
+These are builds of 2872b213, on virtual machines with shared hosts and a tunnel for a network. A disk has room for 25.7 GB, so **the store has 21.8 GB and 175 million keys, not 33 GB.**
+It was [grown directly](growing-a-store.md), with the default `memory`. The page cache could take 6 GB on two cores, and 10 on three. The first row and the killed leader had a build without the compiler's profile.
+These are all the runs, and every audit that I read was clean. I did not read those of the first six runs for the rate.
 
 | | Cores | Must | Measured | Met |
 | --- | --- | --- | --- | --- |
 | Read calls a booking, in the first 70 s after a cold start: at 4,400 a second; at 1,700 | 3; 2 | 2 | 1.6; 2.0. The p99 was 19 and 18 ms | Yes |
 | The same over ten minutes | 3 | 2 | 0.4 to 0.5 | Yes |
-| Highest rate, as a share of an empty store's | 2 | 80% | 50, 66 and 92% | **No** |
+| Highest rate, as a share of an empty store's | 3 | 80% | 194, 62 and 120%, which is the hosts' noise. CPU a booking was 0.8 to 1.6 times an empty store's | **Not shown** |
 | Ten minutes at 6,500 beside a large merge, with 19 GB: p99, ms | 3 | 25, and no minute over 50 | 35. By the minute: 29, 23, 27, 38, 38, **52**, 46, 33, 31, 19 | **No** |
 | First commit after all three reboot, under 6,500 a second | 2 | 3 s | 5.0 s | **No** |
 | A killed leader, at 6,500 | 2 | A p99 of 2 s | Commits again after 159 ms, with a p99 of 164 | Yes |
 | A wiped follower, at 6,500 | 2 | A p99 of 50 ms | One copy of 155 s, and caught up after 170. The p99 was 69, 71 and 60 in those minutes, and then 41 | **No** |
 | The first 70 s of a backup, at 6,500 | 2 | A p99 of 50 ms | 42 ms, while it copied 15 MB a second | Yes |
 
-- **The rate** is what was committed of 60,000 offered for 6 s, in turn with an empty cluster on the same machines. That was 12,700, 15,200 and 14,600, against 25,300, 23,000 and 15,900. The last of those had two elections, so take 60%.
-  A follower's applier took about 39 µs a booking, against 12.
+- **The rate** is what a1eb94ba committed of 60,000 offered for 6 s, in turn with an empty cluster on the same machines: 32,400, 22,400 and 31,500, against 16,700, 36,300 and 26,300. The hosts took up to 1.5 cores from a server meanwhile.
+  At 8,000 a second a booking took 270 µs against 170, and at 30,000 it took 140 against 102, and only the empty store kept up. So I expect about 70%.
+- **An earlier comparison of the rate is void.** It gave 50, 66 and 92% on two cores, but by my mistake only the empty cluster had the release build.
 - **The ten minutes** had 42 changes of leader, and no control without a merge. The merge took 0.1 to 0.15 of a core, and the rest of a server about 0.65. I did not separate it from the hosts' noise.
 - **The start** took 0.8 to 1.4 s until the replay, and 3.6 s for that. The shared filters were being rebuilt beside it, on the other core.
 - **The rebuild** sends about 145 MB a second from the leader, which took it to 1.2 busy cores. The other follower, on which every commit then waits, lost 0.55 of a core to its host. The two causes were not separated.

@@ -11,7 +11,7 @@ Status: planned.
 
 ## The plan
 
-There are 1,400,000 core-seconds, and so one large cluster. With 92 shards on servers of three cores, and 45 generators, that is 1,450 s.
+There are 1,400,000 core-seconds, and so one large cluster. With 90 shards on servers of three cores, and 48 generators, that is 1,470 s.
 
 | Step | Seconds |
 | --- | --- |
