@@ -79,6 +79,7 @@ The `Status:` line under each title says whether the entry still applies.
 - [A read in two delays, and why no rate holds at 5 ms](witnesses.md)
 - [Reads of several shards without the log](optimistic-reads.md)
 - [Convoys](convoys.md)
+- [Bystanders of bulk work, and of accounts in doubt](bystanders.md)
 - [Which messages should cross between shards, and who should carry them?](carrying-packets.md)
 - [Followers that carry what no client waits for](carriers.md)
 - [A shard whose machines are all starved](starved-shards.md)

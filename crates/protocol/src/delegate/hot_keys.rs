@@ -40,6 +40,8 @@ pub(super) enum Class {
     Script,
     /// Wide transactions and scripts, at a key that is in doubt. Whether that stops one depends on its claim.
     BehindDoubt(Discriminant<Claim>),
+    /// Adds of [about](rounded) this amount, at a key that is in doubt. A credit or a smaller debit may pass what stops these.
+    AddsBehindDoubt(i128),
     /// All those that have any window. The key is empty.
     AllScripts,
 }
@@ -91,6 +93,9 @@ impl Job {
     /// The class whose window a warning narrows: one of a transaction in doubt, or else of congestion.
     fn class(&self, claim: &Claim, is_doubt: bool) -> Class {
         match (self.parts.len(), self.run_kind) {
+            _ if is_doubt && let Claim::Count(bounds) = claim => {
+                Class::AddsBehindDoubt(rounded(bounds.down + bounds.up))
+            }
             (1, None) => Class::OneShard(discriminant(claim)),
             (2, None) => Class::TwoShards(discriminant(claim)),
             _ if is_doubt => Class::BehindDoubt(discriminant(claim)),
@@ -105,6 +110,12 @@ impl Job {
             (behind_doubt != usual).then(|| (key.clone(), behind_doubt)).into_iter().chain([(key, usual)])
         })
     }
+}
+
+/// Keeps the first three binary digits. Each window sends probes, so there must be few.
+fn rounded(amount: i128) -> i128 {
+    let unit = 1 << amount.unsigned_abs().max(4).ilog2().saturating_sub(2);
+    amount / unit * unit
 }
 
 fn all_scripts() -> KeyClass {

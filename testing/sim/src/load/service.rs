@@ -20,6 +20,8 @@ pub(super) struct Service {
     goodput: Option<(u64, u64)>,
     /// Of the requests that needed nothing that had failed or was hot, those answered within the bound.
     bystanders_per_mille: Option<u64>,
+    /// The same of all that did not need the failed shard, whatever was in doubt, in the fault and in the second after it.
+    elsewhere_per_mille: Option<[u64; 2]>,
     /// A crowd's refusals, and its longest wait for a reply.
     crowd: Option<(u64, u64)>,
 }
@@ -42,8 +44,8 @@ impl Service {
         };
         let beside = |hot: Hot| Self {
             goodput: Some((answers_per_second(true), hot.least_rate(scenario.scale))),
-            bystanders_per_mille: prompt_per_mille(clients, outage, |request| !request.is_hot),
-            crowd: None,
+            bystanders_per_mille: prompt_per_mille(clients, span_us, |request| !request.is_hot),
+            ..Self::default()
         };
         match scenario.fault {
             LoadFault::Overload(_) => {
@@ -52,6 +54,7 @@ impl Service {
             }
             LoadFault::ShardDown(shard) | LoadFault::ShardPause(shard) | LoadFault::Cut(shard) => Self {
                 bystanders_per_mille: beside_failed(shard, scenario, clients, outage),
+                elsewhere_per_mille: elsewhere(shard, scenario, clients, outage),
                 ..Self::default()
             },
             LoadFault::HotKey(hot, _) => beside(hot),
@@ -98,23 +101,35 @@ fn beside_failed(shard: ShardId, scenario: &Scenario, clients: &Clients, outage:
             doubt_ends_us[account] = ended_us.max(doubt_ends_us[account]);
         }
     }
-    prompt_per_mille(clients, outage, |request| {
+    prompt_per_mille(clients, &outage.span_us, |request| {
         !needs_shard(request)
             && !outage.nodes.contains(&request.first_node)
             && request.accounts.iter().all(|&account| doubt_ends_us[account] <= request.arrived_us)
     })
 }
 
+fn elsewhere(shard: ShardId, scenario: &Scenario, clients: &Clients, outage: &Outage) -> Option<[u64; 2]> {
+    let is_elsewhere = |request: &Request| {
+        request.accounts.iter().all(|&it| scenario.shard_of(it) != shard)
+            && !outage.nodes.contains(&request.first_node)
+    };
+    let after_us = outage.span_us.end..outage.span_us.end + SECOND;
+    Some([
+        prompt_per_mille(clients, &outage.span_us, is_elsewhere)?,
+        prompt_per_mille(clients, &after_us, is_elsewhere)?,
+    ])
+}
+
 /// Only requests that were sent count. `None` if there were too few bystanders to tell 99% from 100%.
 fn prompt_per_mille(
     clients: &Clients,
-    outage: &Outage,
+    span_us: &Range<u64>,
     is_bystander: impl Fn(&Request) -> bool,
 ) -> Option<u64> {
     let bystanders = clients
         .requests
         .iter()
-        .filter(|it| outage.span_us.contains(&it.arrived_us) && !it.is_shed && is_bystander(it));
+        .filter(|it| span_us.contains(&it.arrived_us) && !it.is_shed && is_bystander(it));
     let (all, prompt) = bystanders
         .fold((0, 0), |(all, prompt), it| (all + 1, prompt + u64::from(it.wait_us() <= LATENCY_US)));
     (all >= 100).then(|| 1_000 * prompt / all)
@@ -127,6 +142,11 @@ impl fmt::Display for Service {
         }
         if let Some(prompt) = self.bystanders_per_mille {
             write!(f, ", bystanders {:.1}%", prompt as f64 / 10.0)?;
+        }
+        if let Some([during, after]) =
+            self.elsewhere_per_mille.map(|it| it.map(|prompt| prompt as f64 / 10.0))
+        {
+            write!(f, ", all on other shards {during:.1}% and then {after:.1}%")?;
         }
         if let Some((refusals, longest_us)) = self.crowd {
             write!(f, ", refusals {refusals}, longest wait {} ms", longest_us / MS)?;

@@ -53,3 +53,29 @@ fn a_short_doubt_does_not_pass_for_a_long_one_while_the_next_attempt_is_slow() -
     }
     all_commit(&mut cluster, &tickets)
 }
+
+/// A debit of 6 is in doubt at a balance of 10. So a debit of 5 must wait for its outcome, but no other here depends on that.
+#[test]
+fn adds_that_a_doubt_cannot_affect_do_not_wait_behind_one_that_it_can() -> TestResult {
+    let mut cluster = TestCluster::new(settings(3))?;
+    let debit =
+        |amount: i64, to: &str| format!("require n0 >= {amount}, add n0 {}, add {to} {amount}", -amount);
+    cluster.call("s2a", "add n0 10, add n1 0")?;
+    cluster.ask("s2a", &debit(6, "n1"))?;
+    cluster.run(DELAY_US)?;
+    for name in ["s1a", "s1b", "s1c"] {
+        cluster.world.pause(node(name)?, 2_000 * DELAY_US);
+    }
+    cluster.run(30 * DELAY_US)?;
+    let dependent = cluster.ask("s2b", &debit(5, "n2"))?;
+    for _ in 0..8 {
+        cluster.run(11 * DELAY_US)?;
+        for steps in [debit(2, "n2"), "add n0 2, add n2 -2".into()] {
+            let ticket = cluster.ask("s2b", &steps)?;
+            cluster.wait_for(ticket)?;
+            let took_us = cluster.committed_after_us(ticket)?;
+            ensure(took_us <= 4 * DELAY_US, (steps, took_us))?;
+        }
+    }
+    ensure(cluster.outputs(dependent).is_none(), "that it has not waited")
+}
