@@ -11,6 +11,7 @@ pub(crate) mod local_users;
 mod names;
 pub(crate) mod open_files;
 pub(crate) mod overload;
+mod peeking;
 mod peers;
 pub(crate) mod preauth;
 pub(crate) mod revocations;

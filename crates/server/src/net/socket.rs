@@ -1,6 +1,6 @@
 //! A non-blocking TCP stream, with or without TLS, that remembers its readiness for an edge-triggered poller.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Write};
 use std::net::Shutdown;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -9,11 +9,13 @@ use bytes::{Buf, BufMut, BytesMut};
 use mio::Interest;
 use skein_trust::{Channel, TlsSession};
 
+use super::peeking::{Found, Peeking};
 use crate::worker::Token;
 
 pub(crate) struct Socket {
     stream: mio::net::TcpStream,
     cipher: Option<TlsSession>,
+    peeking: Peeking,
     /// Distinguishes this socket from a later one that reuses its slab key.
     pub serial: u64,
     pub readable: bool,
@@ -52,6 +54,7 @@ impl Socket {
         Ok(Self {
             stream,
             cipher,
+            peeking: Peeking::default(),
             serial,
             readable: true,
             hung_up: false,
@@ -62,6 +65,11 @@ impl Socket {
             delayed_bytes: 0,
             site: 0,
         })
+    }
+
+    /// Has it [peek](super::peeking). That is not for clients, for a close then resets the connection, which can destroy the last replies.
+    pub fn spare_acks(&mut self) {
+        self.peeking.is_on = cfg!(target_os = "linux");
     }
 
     pub fn move_to(&mut self, from: &mio::Registry, to: &mio::Registry, token: Token) -> io::Result<()> {
@@ -82,15 +90,16 @@ impl Socket {
     /// Reads once. `None` is the end of the stream.
     pub fn read<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
         let start = self.headroom_bytes();
-        let (end, mut ended) = match self.stream.read(&mut buffer[start..]) {
-            Ok(count) => (start + count, count == 0),
+        let found = self.peeking.read(&self.stream, &mut buffer[start..], self.hung_up);
+        let (end, all_bytes, mut ended) = match found {
+            Ok(Found { all_bytes, new_bytes }) => (start + new_bytes, all_bytes, all_bytes == 0),
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(Some(&[])),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => (start, false),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => (start, 0, false),
             Err(error) => return Err(error),
         };
         self.received_bytes += (end - start) as u64;
         // A short read means that the socket is empty, which saves a second system call.
-        let more = end == buffer.len() || (self.hung_up && end > start);
+        let more = start + all_bytes == buffer.len() || (self.hung_up && all_bytes > 0);
         let mut count = end;
         if let Some(cipher) = &mut self.cipher {
             let closed;
