@@ -83,6 +83,7 @@ The `Status:` line under each title says whether the entry still applies.
 - [Which messages should cross between shards, and who should carry them?](carrying-packets.md)
 - [Followers that carry what no client waits for](carriers.md)
 - [A shard whose machines are all starved](starved-shards.md)
+- [Fewer bare acks](bare-acks.md)
 - [Forgetting, without trusting a clock](forgetting.md)
 - [Overload](overload.md)
 - [Surges at a busy leader](surges.md)

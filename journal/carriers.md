@@ -63,7 +63,7 @@ Two-core virtual machines, with the variants in shuffled slices of one run, abou
 | --- | --- |
 | A star around the delegate, with six packets for three shards | The null relay's star has had its best p99 in four runs. But a real shard cannot vote before it has every proposal, so eight is the least. Carriers leave six at the leaders, and change no rule of the multicast |
 | Both followers carry each packet, and the quicker wins | By arithmetic each of the busiest leader's would have as many packets as that leader had. One that falls 5 ms behind the other is shunned, and its parcels are sent again. That happened 2.5 times a second at a leader |
-| Fewer bare acks | `scripts/packets` counts them as a fifth of a leader's packets. Turning `TCP_QUICKACK` off before each read changed nothing: 29 for every 100 with data, either way. Linux acks any two small segments in a row. Leaving a byte unread should stop that, but the sender would then probe for a lost tail |
+| Fewer bare acks | `scripts/packets` counts them as a fifth of a leader's packets. Turning `TCP_QUICKACK` off before each read changed nothing: 29 for every 100 with data, either way. Linux acks any two small segments in a row. Leaving input unread stops that, and [was built later](bare-acks.md) |
 | Notices of commits and heartbeats that ride on other packets | Under load they already do |
 
 ## Predicting it on one machine

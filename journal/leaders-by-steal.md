@@ -62,6 +62,21 @@ of an even shard was a little worse than that of an odd one. So these runs canno
 
 **Wrong guesses.** I expected the transfers to halve, as in the replay. And I expected a leader's saves to be long because of its own traffic: at half size they took 0.74 ms, against a follower's 0.56.
 
+## A trial by coin
+
+Those runs could not show that a transfer pays, since a leader gives way just when things are at their worst. So in [a later run](bare-acks.md#on-real-servers) on very noisy hosts, a coin decided whether each transfer that was due
+was made, or withheld for 2.5 s. A cell has the share of the shard's cross-shard bookings that were slow.
+
+| The leader's steal | The transfer | Cases | The second before | The 2.5 s after | Change, with its standard error |
+| --- | --- | --- | --- | --- | --- |
+| 300 or more | Made | 29 | 32% | 20% | **−12.6 ± 4.2** |
+| | Withheld | 37 | 29% | 28% | −1.2 ± 2.2 |
+| Less | Made | 21 | 21% | 16% | −4.6 ± 3.5 |
+| | Withheld | 23 | 15% | 15% | +0.7 ± 2.4 |
+
+**Transfers pay, and most where the steal is high, so the choice by steal stays.** At less steal the gain is within the noise. A transfer makes about 11 in 100 more slow for 0.1 s, which it has earned back a quarter of a second later.
+Only 3% of the slowest 1% lay near one. Far more were at leaders that [should have moved and did not](bugs/leader-stays-on-the-worst-host.md).
+
 ## What is left
 
 - A transfer's 75 to 100 ms of slow bookings, where the simulator counts two or three message delays. Half of that window lies before the election, at a leader that is slow anyway.

@@ -398,6 +398,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Hundreds of blocking pops had their pipeline's later writes refused](blocking-pops-split-a-pipeline.md)
 - [A script with many short rounds was refused for ever](brief-runs-do-not-count-as-a-scripts-time.md)
 - [A BullMQ queue stopped for good once 1,000 jobs were due](bullmq-batch-passes-the-limit-on-operations.md)
+- [A leader stayed on a host that withheld half of its time](leader-stays-on-the-worst-host.md)
+- [An overloaded leader lost its carriers, and every other shard asked it again](overloaded-leader-loses-its-carriers.md)
 - [An overload of cold reads can close connections](cold-overload-leaves-bookings-unanswered.md)
 - [New tokens were `EXPIRED` while a shard's clocks were an hour ahead](fast-clock-shuts-out-new-tokens.md)
 - [A shard that had been forced to start could not be removed](forced-shard-cannot-be-removed.md)
