@@ -28,6 +28,17 @@ Waits are of cross-shard bookings, in ms.
 The prototype also peeked at clients' sockets, which by the generators' counts was about 200 of the 1,400. The product does not: closing a socket with unread input resets it, which can destroy the last replies. Between nodes any message may be lost.
 The prototype had no limit on the number of peeks, and always kept one byte. So the product acks a little more often. It has not run on many machines.
 
+## On one machine
+
+It neither gains nor costs anything that shows. These are three alternating runs each on 32 cores with 1 ms links, by one release build without the compiler's profile. The host withheld 5 to 25 s of processor time in each pair. Every audit was clean.
+
+| | CPU for a booking, µs: before | Peeking | Cross-shard p99: before | Peeking |
+| --- | --- | --- | --- | --- |
+| 8 × 3 at 120,000 for 6 s | 132, 122, 124 | 126, 133, 118 | 48, 39, 41 | 38, 47, 35 |
+| 60 × 3 at 100,000 for 10 s | 258, 241, 236 | 238, 243, 243 | 472, 227, 187 | 171, 187, 267 |
+
+**So 60 × 3 still misses 100,000.** Its p99 follows the generator's lateness, which had a p99 of 24 to 117 ms in those runs.
+
 ## Not built
 
 | Design | Why |
