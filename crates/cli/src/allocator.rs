@@ -1,11 +1,11 @@
 //! The allocator, set up for even waits.
 //!
 //! In a virtual machine the first touch of a page can cost several microseconds, and of a huge page several
-//! milliseconds, in whichever thread happens to make it. So there are no huge pages (see `Cargo.toml`), and memory that
-//! one checkpoint frees is kept for the next.
+//! milliseconds, in whichever thread happens to make it. So the allocator asks for no huge pages (see `Cargo.toml`), and a thread of our own
+//! [makes them](crate::huge_pages) for a busy process. Memory that one checkpoint frees is kept for the next.
 //!
 //! Left to itself, the allocator gives that memory back in whichever thread frees something once its time is up, which
-//! held up the event loop for 30 to 60 ms. So that time is never up, and a thread of our own gives it back once the node is quiet. A busy
+//! held up the event loop for 30 to 60 ms. So that time is never up, and that thread gives it back once the node is quiet. A busy
 //! node would only have to touch it again.
 //!
 //! What is kept is not always reused: buffers that grow, in several threads, leave gaps of the wrong sizes, and a flood of
@@ -13,6 +13,8 @@
 
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
+
+use crate::huge_pages::HugePages;
 
 #[global_allocator]
 static ALLOCATOR: crate::magazines::Allocator = crate::magazines::Allocator;
@@ -29,6 +31,11 @@ const CEILING_MARGIN_BYTES: u64 = 512 << 20;
 /// About the fastest that a node grows. The further it is from the ceiling, the less often it is looked at.
 const GROWTH_BYTES_PER_MS: u64 = 2 << 20;
 const LEAST_PAUSE_MS: u64 = 10;
+const BUSY_PAUSE: Duration = Duration::from_millis(200);
+const QUIET_PAUSE: Duration = Duration::from_secs(1);
+
+/// A smaller process gets no huge pages, since they would multiply its size.
+const LEAST_HUGE_BYTES: u64 = 48 << 20;
 
 /// Must be called before any other thread is started.
 #[expect(unsafe_code, reason = "the allocator's options have no safe interface")]
@@ -37,26 +44,48 @@ pub fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, KEEP_FREED_MS) }
 }
 
-/// Starts the thread that gives freed memory back to the system, for a node with this budget for caches.
-pub fn give_back_in_the_background(memory_bytes: u64) -> io::Result<()> {
+/// Starts the thread that makes huge pages and gives freed memory back to the system, for a process with this budget for caches.
+pub fn tend_in_the_background(memory_bytes: u64) -> io::Result<()> {
     let ceiling_bytes = memory_bytes.saturating_mul(2).saturating_add(CEILING_MARGIN_BYTES);
-    let watch = move || {
-        let (mut looked_at, mut used) = (Instant::now(), cpu_time());
+    let tend = move || {
+        let mut huge_pages = HugePages::find(memory_bytes);
+        let (mut round, mut look) = (Span::begin(), Span::begin());
         loop {
-            let room_bytes = ceiling_bytes.saturating_sub(resident_bytes().unwrap_or(0));
-            let mut is_quiet = false;
-            if looked_at.elapsed() >= GIVE_BACK_EVERY {
-                is_quiet = cpu_time() - used < looked_at.elapsed() / QUIET_SHARE;
-                (looked_at, used) = (Instant::now(), cpu_time());
-            }
+            let resident_bytes = resident_bytes().unwrap_or(0);
+            let room_bytes = ceiling_bytes.saturating_sub(resident_bytes);
+            let is_quiet = round.began.elapsed() >= GIVE_BACK_EVERY && round.ends_quiet();
             if room_bytes == 0 || is_quiet {
                 give_back();
+                huge_pages.iter_mut().filter(|_| is_quiet).for_each(HugePages::on_given_back);
+            }
+            let is_busy = !look.ends_quiet();
+            if is_busy && (LEAST_HUGE_BYTES..memory_bytes).contains(&resident_bytes) {
+                huge_pages.iter_mut().for_each(HugePages::make);
+                look = Span::begin();
             }
             let pause = Duration::from_millis(LEAST_PAUSE_MS.max(room_bytes / GROWTH_BYTES_PER_MS));
-            thread::sleep(pause.min(GIVE_BACK_EVERY / 2));
+            thread::sleep(pause.min(if is_busy { BUSY_PAUSE } else { QUIET_PAUSE }));
         }
     };
-    thread::Builder::new().name("give-back".into()).spawn(watch).map(drop)
+    thread::Builder::new().name("memory".into()).spawn(tend).map(drop)
+}
+
+/// A time over which the process's use of the processor is judged.
+struct Span {
+    began: Instant,
+    used: Duration,
+}
+
+impl Span {
+    fn begin() -> Self {
+        Self { began: Instant::now(), used: cpu_time() }
+    }
+
+    /// Ends it, begins the next, and returns whether it was quiet.
+    fn ends_quiet(&mut self) -> bool {
+        let old = std::mem::replace(self, Self::begin());
+        self.used - old.used < (self.began - old.began) / QUIET_SHARE
+    }
 }
 
 #[expect(unsafe_code, reason = "the allocator has no safe interface for this")]
@@ -107,7 +136,7 @@ mod tests {
     #[test]
     fn freed_memory_is_not_kept_above_the_ceiling() {
         let started = Instant::now();
-        give_back_in_the_background(0).unwrap();
+        tend_in_the_background(0).unwrap();
         let buffers: Vec<_> = (0..CEILING_MARGIN_BYTES >> 20).map(|_| vec![1_u8; 5 << 18]).collect();
         assert!(resident_bytes().unwrap() > CEILING_MARGIN_BYTES);
         let filled = started.elapsed();

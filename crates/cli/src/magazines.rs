@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 
 use skein_data::Warm;
 
+use crate::huge_pages::note;
+
 /// The sizes are mimalloc's own, so rounding up to them wastes nothing more.
 const CLASS_BYTES: [usize; CLASSES] = [
     16, 32, 48, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384, 448, 512, 640, 768, 896, 1024, 1280,
@@ -168,7 +170,9 @@ unsafe impl GlobalAlloc for Allocator {
         let class = class_of(layout);
         let cached = class.and_then(|class| with_stack(class, |stack| stack.pop(class))?);
         // SAFETY: neither layout is empty.
-        cached.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, layout_of)) })
+        cached.unwrap_or_else(|| {
+            note(unsafe { MiMalloc.alloc(class.map_or(layout, layout_of)) }, layout.size())
+        })
     }
 
     #[inline(never)]
@@ -182,7 +186,7 @@ unsafe impl GlobalAlloc for Allocator {
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: neither layout is empty.
-        unsafe { MiMalloc.alloc_zeroed(class_of(layout).map_or(layout, layout_of)) }
+        note(unsafe { MiMalloc.alloc_zeroed(class_of(layout).map_or(layout, layout_of)) }, layout.size())
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_bytes: usize) -> *mut u8 {
@@ -190,7 +194,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_bytes, layout.align());
             match (class_of(layout), class_of(new_layout)) {
-                (None, None) => MiMalloc.realloc(block, layout, new_bytes),
+                (None, None) => note(MiMalloc.realloc(block, layout, new_bytes), new_bytes),
                 (old, new) if old == new => block,
                 _ => {
                     let moved = self.alloc(new_layout);

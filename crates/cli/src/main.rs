@@ -6,6 +6,7 @@
 extern crate skein_terminal;
 
 mod allocator;
+mod huge_pages;
 mod log;
 mod magazines;
 mod options;

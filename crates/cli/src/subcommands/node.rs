@@ -104,7 +104,7 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
         skein_server::join(&args.config, &args.id, &args.join, &security)?;
     }
     let config = Config::load(&args.config)?;
-    crate::allocator::give_back_in_the_background(config.memory.as_u64())?;
+    crate::allocator::tend_in_the_background(config.memory.as_u64())?;
     match skein_server::run(
         config,
         &args.config,
