@@ -3,6 +3,9 @@
 //! They lie in a ring. A new row evicts the oldest ones, but one that has been read since its last turn gets a second
 //! chance (CLOCK). A write that fits changes its row in place, so an account that is read and written over and over is read
 //! from a table only once.
+//!
+//! While the ring is less than half used, it also takes small rows as they are written. Otherwise accounts that have just been loaded
+//! would each be read from a table, on every replica, although there is room for them. See `journal/warm-row-cache.md`.
 
 use std::ops::Range;
 
@@ -13,6 +16,10 @@ use super::rows::Hashed;
 
 /// Room for a value to grow, as counters and versions do.
 const SPARE_BYTES: usize = 8;
+/// No longer value is taken only because it is written. That has room for a counter and its version.
+const MAX_WRITTEN_BYTES: usize = 32;
+/// A smaller ring is kept for rows that are read. A node has this from a `memory` of about 350 MiB on.
+const LEAST_ROOMY_BYTES: usize = 1 << 20;
 /// Bounds the work of one insertion, if all rows are in use.
 const MAX_SECOND_CHANCES: usize = 8;
 
@@ -85,6 +92,14 @@ impl RowCache {
         self.ring[row.value.start..][..value.len()].copy_from_slice(value);
         self.ring[start..][VALUE_LENGTH].copy_from_slice(&(value.len() as u32).to_le_bytes());
         self.ring[start + UNUSED] = unused;
+    }
+
+    /// Whether a row with this value may be [inserted](Self::insert) although nobody has read it.
+    #[inline]
+    pub fn has_room_to_spare(&self, value: &[u8], ring_bytes: usize) -> bool {
+        ring_bytes >= LEAST_ROOMY_BYTES
+            && self.ring.len() < ring_bytes / 2
+            && value.len() <= MAX_WRITTEN_BYTES
     }
 
     /// Adds a row, unless the key has one or it would take over half of the ring. `ring_bytes` must always be the same.

@@ -107,7 +107,7 @@ impl Memtable {
             for &(at, hash) in items {
                 let write = &writes[at as usize];
                 let key = Hashed { key: &keys[write.key as usize], hash };
-                bytes += layers.put(key, before + 1 + u64::from(write.part), |buffer| {
+                bytes += layers.put(key, before + 1 + u64::from(write.part), self.ring_bytes, |buffer| {
                     encoding::encode_header(write.header(), buffer);
                     write.encode_value(buffer);
                 });

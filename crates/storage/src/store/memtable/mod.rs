@@ -209,7 +209,7 @@ impl Memtable {
         }
         let (key, stripe) = self.locate(key);
         let encode = |buffer: &mut _| record.into_iter().for_each(|it| encoding::encode_record(it, buffer));
-        stripe.0.lock().put(key, sequence, encode) + index_bytes
+        stripe.0.lock().put(key, sequence, self.ring_bytes, encode) + index_bytes
     }
 
     /// Removes all keys of these databases but the tokens.
@@ -374,11 +374,23 @@ impl Layers {
 
     /// Sets the key to whatever `encode` appends. Returns the memory that this took.
     #[inline]
-    fn put(&mut self, key: Hashed<'_>, sequence: u64, encode: impl FnOnce(&mut Vec<u8>)) -> usize {
+    fn put(
+        &mut self,
+        key: Hashed<'_>,
+        sequence: u64,
+        ring_bytes: usize,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
         let before = self.active.bytes();
         let value = self.active.put(key, sequence, encode);
         if is_cached(key.key.space) {
             self.cache.update(key, value);
+        }
+        if key.key.space == Space::Data
+            && value != TOMBSTONE
+            && self.cache.has_room_to_spare(value, ring_bytes)
+        {
+            self.cache.insert(key, value, ring_bytes);
         }
         self.active.bytes() - before
     }
@@ -392,5 +404,46 @@ impl Layers {
 
     fn newest_first(&self) -> impl Iterator<Item = &Rows> {
         std::iter::once(&self.active).chain(self.frozen.iter().map(|rows| &**rows))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skein_data::{Value, Version};
+
+    use super::*;
+
+    /// Writes, flushes, and returns what is still in memory.
+    fn kept(memtable: &Memtable, key: &Key, value: Option<&str>) -> Option<Option<Record>> {
+        memtable.put(key, value.map(record).as_ref());
+        memtable.freeze();
+        memtable.retire(0);
+        memtable.get(key, |value| encoding::decode_record(value, "".as_ref()).unwrap()).ok()
+    }
+
+    fn record(value: &str) -> Record {
+        Record { value: Value::String(value.into()), version: Version::default(), deadline_ms: None }
+    }
+
+    #[test]
+    fn a_large_cache_takes_small_rows_as_they_are_written_and_follows_them() {
+        let (memtable, key, long) = (Memtable::new(64 << 20, 0), Key::data("wallet"), "x".repeat(100));
+        assert_eq!(kept(&memtable, &key, None), None);
+        assert_eq!(kept(&memtable, &key, Some("1")), Some(Some(record("1"))));
+        assert_eq!(kept(&memtable, &key, Some("20")), Some(Some(record("20"))));
+        assert_eq!(kept(&memtable, &key, None), Some(None));
+        assert_eq!(kept(&memtable, &key, Some(&long)), None);
+        assert_eq!(kept(&memtable, &key, Some("3")), Some(Some(record("3"))));
+        assert_eq!(kept(&memtable, &Key::token("wallet"), Some("1")), None);
+        assert_eq!(kept(&Memtable::new(1 << 20, 0), &key, Some("1")), None);
+    }
+
+    #[test]
+    fn written_rows_leave_half_of_the_cache_to_those_that_are_read() {
+        let memtable = Memtable::new(64 << 20, 0);
+        let key = |number: u32| Key::data(format!("{number:01000}"));
+        (0..40_000).for_each(|number| _ = memtable.put(&key(number), Some(&record("1"))));
+        assert_eq!(kept(&memtable, &key(40_000), Some("1")), None);
+        assert!(memtable.get(&key(0), |_| ()).is_ok());
     }
 }
