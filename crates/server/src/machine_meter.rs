@@ -8,6 +8,11 @@ use crate::clock::process_cpu_us;
 /// The kernel counts in hundredths of a second, and `sysinfo` reads no more often than five times a second.
 const SPAN_US: u64 = 250_000;
 
+/// The machine is full from this [crowding](MachineLoad::crowding_percent) on, and until it is below the second. Doing without
+/// witnesses frees about half of the difference.
+const FULL_PERCENT: u64 = 68;
+const ROOMY_PERCENT: u64 = 55;
+
 #[derive(Default)]
 pub(crate) struct MachineMeter {
     system: System,
@@ -16,6 +21,7 @@ pub(crate) struct MachineMeter {
     cpu_us: u64,
     /// Between the last two readings.
     pub load: MachineLoad,
+    pub is_full: bool,
 }
 
 impl MachineMeter {
@@ -30,8 +36,13 @@ impl MachineMeter {
             let cores = self.system.cpus().iter().filter(|core| is_allowed(core.name()));
             let (cores, sum) = cores.fold((0, 0.0), |(count, sum), core| (count + 1, sum + core.cpu_usage()));
             let busy_percent = (sum / cores.max(1) as f32).ceil() as u8;
-            self.load = MachineLoad { cores, nodes: count_nodes() as u32, busy_percent, own_percent };
+            self.set(MachineLoad { cores, nodes: count_nodes() as u32, busy_percent, own_percent });
         }
+    }
+
+    fn set(&mut self, load: MachineLoad) {
+        self.load = load;
+        self.is_full = load.crowding_percent() >= if self.is_full { ROOMY_PERCENT } else { FULL_PERCENT };
     }
 }
 
@@ -56,6 +67,17 @@ fn allowed_cores() -> impl Fn(&str) -> bool {
 mod tests {
     use super::*;
     use crate::clock::thread_cpu_us;
+
+    #[test]
+    fn a_machine_stays_full_until_it_has_much_room_and_other_programs_do_not_fill_it() {
+        let mut meter = MachineMeter::default();
+        let are_full =
+            [(65, 150), (75, 150), (65, 150), (50, 150), (100, 30)].map(|(busy_percent, own_percent)| {
+                meter.set(MachineLoad { cores: 32, nodes: 24, busy_percent, own_percent });
+                meter.is_full
+            });
+        assert_eq!(are_full, [false, true, true, false, false]);
+    }
 
     #[test]
     fn a_thread_that_spins_shows_as_the_machines_load_and_as_the_nodes_own() {

@@ -21,13 +21,18 @@ pub struct MachineLoad {
 }
 
 impl MachineLoad {
-    /// From 0 to 100. Only what the cluster may have used itself counts, since no batch frees the cores of other programs.
+    /// How full the cores are. Only what the cluster may have used itself counts, since no batch frees the cores of other programs.
     /// And one core's worth of work is in nobody's way, so a small machine must be fuller than a large one.
-    pub(crate) fn pressure_percent(self) -> u64 {
+    pub fn crowding_percent(self) -> u64 {
         let (cores, neighbours) = (u64::from(self.cores.max(1)), u64::from(self.nodes.saturating_sub(1)));
         let cluster_percent = u64::from(self.own_percent) * (1 + NEIGHBOUR_FACTOR * neighbours) / cores;
-        let percent = cluster_percent.min(self.busy_percent.into()).saturating_sub(100 / cores);
-        100 * (percent.clamp(CALM_PERCENT, PRESSED_PERCENT) - CALM_PERCENT) / (PRESSED_PERCENT - CALM_PERCENT)
+        cluster_percent.min(self.busy_percent.into()).saturating_sub(100 / cores)
+    }
+
+    /// From 0 to 100.
+    pub(crate) fn pressure_percent(self) -> u64 {
+        let percent = self.crowding_percent().clamp(CALM_PERCENT, PRESSED_PERCENT);
+        100 * (percent - CALM_PERCENT) / (PRESSED_PERCENT - CALM_PERCENT)
     }
 }
 

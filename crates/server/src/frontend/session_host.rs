@@ -47,13 +47,14 @@ impl SessionHost {
     }
 
     /// Whether its clients had better confirm their own reads. That wakes the followers more often, which delays everybody if the nodes of
-    /// several shards outnumber the cores. See `journal/two-delay-reads.md`.
+    /// several shards outnumber the cores, or fill them. See `journal/two-delay-reads.md` and `journal/full-machines.md`.
     fn wants_witnesses(&self, config: &Config) -> bool {
         static CORES: LazyLock<usize> =
             LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+        let cores = if self.stats.lacks_cores.load(Relaxed) { 0 } else { *CORES };
         self.stats.leads.load(Relaxed)
             && config.replicas() > 1
-            && self.membership.nodes_on_host(config) <= config.replicas().max(*CORES)
+            && self.membership.nodes_on_host(config) <= config.replicas().max(cores)
     }
 
     /// The session for a connection that has come in at `local`.

@@ -19,6 +19,8 @@ pub(crate) struct Stats {
     pub loop_stats: Mutex<LoopStats>,
     /// Whether the replica leads its shard. The event loop publishes a change at once.
     pub leads: AtomicBool,
+    /// Its machine is full, and its event loop is not near its limit. So cores are scarcer than its clients' time.
+    pub lacks_cores: AtomicBool,
     /// Opening the log and the store has taken so long that nobody is kept waiting for it.
     pub opens_slowly: AtomicBool,
     /// It is being replaced or its shard is leaving, and it serves no client any more.
