@@ -142,6 +142,8 @@ The `Status:` line under each title says whether the entry still applies.
 - [Pacing](pacing.md)
 - [Pacing by the machine's load](pacing-by-load.md)
 - [The bursts that lose runs of 60 s](bursts.md)
+- [200,000 a second on one machine](full-machines.md)
+- [Huge pages, made ahead of the heap](huge-pages.md)
 - [Reads in two delays, again](two-delay-reads.md)
 - [The fixed cost of a shard](cheap-rounds.md)
 - [Where a slow request waited](traces.md)
@@ -204,6 +206,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [The real log and store on a faulty disk](faulty-disk.md)
 - [Full disks](full-disks.md)
 - [Cheaper lookups](lookups.md)
+- [A row cache that takes written rows](warm-row-cache.md)
 - [Memory for the tables of a large store](table-memory.md)
 - [What a booking costs below the replica](below-the-replica.md)
 - [Cheaper appliers, which still reach their own verdicts](cheaper-appliers.md)
