@@ -33,7 +33,7 @@ fn buyers_who_share_a_wallet_do_not_slow_the_others() -> TestResult {
 #[test]
 fn nor_do_they_take_them_along_into_a_line() -> TestResult {
     let (sold, turns) = sales_with_a_shared_wallet(Level::OLDEST, 4)?;
-    ensure(sold > 1_500 && (1..90).contains(&turns), (sold, turns))
+    ensure(sold > 1_500 && (1..36).contains(&turns), (sold, turns))
 }
 
 /// A sale that draws a seat, pays, and then runs `line`.

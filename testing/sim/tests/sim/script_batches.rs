@@ -79,6 +79,12 @@ impl Stage {
         ensure(false, "some sales are never answered").map(|()| 0)
     }
 
+    /// A line would hide that a decider has not helped.
+    fn has_had_turns(&mut self) -> TestResult<bool> {
+        self.cluster.run(0)?;
+        Ok(self.cluster.lines.iter().any(|line| line.text == "(TurnGranted)"))
+    }
+
     /// Checks that each client's seats rise, and that each of `sold` seats has gone to one of them.
     pub fn audit(&mut self, clients: &[Connection], sold: usize) -> TestResult {
         let own = |&client: &Connection| Vec::from_iter(self.seats(client).into_iter().filter(|&it| it > 0));
@@ -117,7 +123,7 @@ fn a_decider_lets_several_connections_sell_on_one_train() -> TestResult {
             stage.sell(clients[order % 4], "a", &wallet);
         }
         let delays = stage.delays_until_answered(&clients)?;
-        ensure(delays < 400, (declined_every, delays))?;
+        ensure(delays < 400 && !stage.has_had_turns()?, (declined_every, delays))?;
         stage.audit(&clients, 2_000 - 2_000 / declined_every)?;
     }
     Ok(())
@@ -161,7 +167,7 @@ fn sales_on_other_trains_share_a_round_with_those_on_a_hot_one() -> TestResult {
         stage.run(LINK_MS)?;
     }
     let (answered, drawn) = (stage.seats(client).len(), stage.ask("INCRBY train:{a} 0")?);
-    ensure(answered == 400 && drawn == ":800", (answered, drawn))
+    ensure(answered == 400 && drawn == ":800" && !stage.has_had_turns()?, (answered, drawn))
 }
 
 #[test]
