@@ -88,3 +88,9 @@ The bold figures miss their aims of 5,000 a second and of 15 times. Valkey's lin
 - **Single scripts that name a key on another shard after a hot value.** That shard is unknown until the script's turn. The line's leader could send the coming value with each grant, which would cut a turn from five delays to two.
   That still misses the aim tenfold, and a script must never be answered from such a value. Not built.
 - **Pipelines of `PTTL`s or rate limiters on several shards.** Their readings must be in order to the millisecond. Only a message shows that one followed another, so each change of shard takes at least one.
+- **A chain whose outcomes were lost.** With every outcome lost for 300 delays, 27 buyers' lent key still refused a read 1,000 delays later, and served after 4,000. Its lender seems to ask about one sale at a time.
+
+## What the mutants showed
+
+Three old mutants survived these changes at first. A line now rescues a batch whose decider fails, so two tests also demand that nobody takes a turn. The third test's limit on turns fell from 90 to 36.
+With that mutant, `OneLoserLinesUpAll`, the test's buyers sold more than without it, in four of five settings. So that rule may no longer pay. `LenderAbandons` was not caught by eight minutes of seeds, and now has a directed test.

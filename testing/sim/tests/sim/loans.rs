@@ -244,3 +244,20 @@ fn a_chain_adds_no_more_names_than_a_page_has_room_for() -> TestResult {
     }
     Ok(())
 }
+
+/// It hears of no outcome for a while, so its chain seems stalled and in the way.
+#[test]
+fn a_lender_abandons_nothing_that_it_has_lent_for() -> TestResult {
+    for delays in 0..8 {
+        let mut crowd = Crowd::new(&sale(SECOND_LEG), 27, "set wallet 900")?;
+        start_chain(&mut crowd, delays)?;
+        crowd.cluster.world.set_conditions(Conditions::exact(DELAY_US).losing("outcome"));
+        crowd.run(300, true)?;
+        crowd.cluster.world.set_conditions(Conditions::exact(DELAY_US));
+        crowd.run(4_000, false)?;
+        let legs = crowd.cluster.call("s2c", "get n0, get n1")?;
+        ensure(legs[0] == legs[1], (delays, legs))?;
+        crowd.cluster.world.check_history()?;
+    }
+    Ok(())
+}
