@@ -89,7 +89,9 @@ forms!(
     KeyAndPairs,
     AllOrNone,
     Script,
-    Union
+    Union,
+    EachInSeconds,
+    EveryOther
 );
 
 /// The layout of a block that begins with `ONCE`.

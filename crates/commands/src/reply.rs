@@ -36,6 +36,10 @@ pub(crate) enum Shape {
     Type,
     /// The first output, which is milliseconds unless it is negative, in seconds.
     Seconds,
+    /// An array of all outputs, each as for `Seconds`.
+    EachInSeconds,
+    /// An array of the first output, the third, and so on.
+    EveryOther,
     /// A whole hash.
     Fields(Columns),
     /// A cursor, and what passes the filter in a collection of this type.
@@ -274,10 +278,14 @@ impl Shape {
             }
             Self::Sum => out.integer(outputs.iter().filter(|(_, output)| yes(output)).count()),
             Self::Type => out.status(if let Output::Type(kind) = first { kind_name(*kind) } else { "none" }),
-            Self::Seconds => match first {
-                Output::Integer(left_ms @ 0..) => out.integer(left_ms.saturating_add(500) / 1_000),
-                other => out.output(other),
-            },
+            Self::Seconds => write_seconds(first, out),
+            Self::EachInSeconds => {
+                outputs.iter().fold(out.array(outputs.len()), |out, (_, it)| write_seconds(it, out))
+            }
+            Self::EveryOther => outputs
+                .iter()
+                .step_by(2)
+                .fold(out.array(outputs.len().div_ceil(2)), |out, (_, it)| out.output(it)),
             Self::Fields(columns) => write_fields(*columns, first, out),
             Self::Scan(value_type, filter) => write_scan(*value_type, filter, first, out),
             Self::Keys(scan) => scan.write(out),
@@ -303,6 +311,13 @@ impl Shape {
             Self::Time(unix_us) => write_time(*unix_us, out),
             Self::Script => out.translated(if let Output::String(reply) = first { reply } else { &[] }),
         };
+    }
+}
+
+fn write_seconds<'a, 'w>(output: &Output, out: &'a mut Writer<'w>) -> &'a mut Writer<'w> {
+    match output {
+        Output::Integer(time_ms @ 0..) => out.integer(time_ms.saturating_add(500) / 1_000),
+        other => out.output(other),
     }
 }
 

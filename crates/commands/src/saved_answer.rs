@@ -33,7 +33,7 @@ impl Traces {
         Self {
             outputs: steps.iter().filter(|step| !is_silent(&step.op)).count() as u16,
             can_decline: matches!(steps, [Step { op: Op::Require(_), .. }, ..]),
-            can_raise: matches!(steps, [step] if matches!(step.op, Op::Eval(_)) || step.shows_time() == Some(Precision::Millis)),
+            can_raise: matches!(steps, [step, ..] if matches!(step.op, Op::Eval(_)) || step.shows_time() == Some(Precision::Millis)),
             is_old_token: false,
         }
     }

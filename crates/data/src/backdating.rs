@@ -30,8 +30,8 @@ impl Part {
     pub fn backdated(&self, by_ms: u64) -> Option<Self> {
         let mut part = self.clone();
         for step in &mut part.steps {
-            let Op::Expiry(op) = &mut step.op else { continue };
-            match &mut **op {
+            let Some(op) = step.op.on_deadline_mut() else { continue };
+            match op {
                 ExpiryOp::Limit(Deadline::In(_), only) if only.later.is_some() => return None,
                 ExpiryOp::Set { deadline: Some(Deadline::In(lifetime_ms @ 1..)), .. }
                 | ExpiryOp::Limit(Deadline::In(lifetime_ms @ 1..), _) => {
@@ -48,6 +48,7 @@ impl Step {
     /// Whether its key, if it has a lifetime, is sure to lose that one.
     fn replaces_any_lifetime(&self) -> bool {
         match self.expiry_op() {
+            _ if matches!(self.op, Op::FieldExpiry(_)) => false,
             Some(ExpiryOp::Set { condition, deadline, .. }) => condition.is_none() && deadline.is_some(),
             Some(ExpiryOp::Limit(_, only)) => only.having != Some(false) && only.later.is_none(),
             Some(op) => *op == ExpiryOp::Persist,

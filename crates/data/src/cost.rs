@@ -71,6 +71,7 @@ impl Record {
             Value::String(value) => value.len().saturating_sub(MAX_INTEGER_BYTES),
             Value::Token(token) => token.answer.size_bytes(),
             Value::Collection(collection) => collection.inline_bytes(),
+            Value::TimedHash(hash) => hash.collection.inline_bytes(),
             Value::Stream(stream) => stream.collection.inline_bytes() + stream.state.tail.bytes(),
             Value::Node(node) => node.size_bytes(),
             Value::Page(page) => page.size_bytes(),

@@ -89,6 +89,9 @@ pub enum Op {
     FlushDatabase,
     /// The name of a script's requirement, which is the previous step and has the same key and position. It needs level 4. No output.
     Name(Blob),
+    /// As [`Expiry`](Self::Expiry), for the hash's field with this name. It needs level 4. Both `Limit` and `Persist` output -2 if there is no such
+    /// field. `Limit` outputs 2 if it has deleted the field, and `Persist` -1 if there was no deadline.
+    FieldExpiry(Box<(Blob, ExpiryOp)>),
 }
 
 impl Op {
@@ -107,6 +110,29 @@ impl Op {
     /// An [`Op::Missed`], for a command that has waited for an entry after `awaited` for `within_us`.
     pub fn missed([after, awaited]: [StreamId; 2], limit: u64, within_us: u64) -> Self {
         Self::Missed(Missed { after, awaited, limit, within_us }.into())
+    }
+
+    /// What it does to a deadline, of its key or of a field.
+    #[inline]
+    pub fn on_deadline(&self) -> Option<&ExpiryOp> {
+        match self {
+            Self::Expiry(op) => Some(op),
+            Self::FieldExpiry(on) => Some(&on.1),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn on_deadline_mut(&mut self) -> Option<&mut ExpiryOp> {
+        match self {
+            Self::Expiry(op) => Some(op),
+            Self::FieldExpiry(on) => Some(&mut on.1),
+            _ => None,
+        }
+    }
+
+    /// Another operation on the same deadline.
+    pub(crate) fn on_same_deadline(&self, other: ExpiryOp) -> Self {
+        if let Self::FieldExpiry(on) = self { other.on_field(on.0.clone()) } else { other.into() }
     }
 
     pub(crate) fn on_stream(&mut self) -> Option<&mut StreamOp> {
@@ -133,6 +159,7 @@ impl Op {
             Self::Control(control) => !control.is_mark(),
             Self::Publish(_) | Self::FlushDatabase => true,
             Self::Expiry(op) => !op.only_reads(),
+            Self::FieldExpiry(on) => !on.1.only_reads(),
             Self::String(op) => op.writes(),
             Self::Collection(op) => op.writes(),
             Self::Msetnx(op) => op.value().is_some(),
@@ -184,6 +211,7 @@ impl Op {
             Self::Exists | Self::Type | Self::Length | Self::Version | Self::Walk(_) => true,
             Self::Inspect(_) | Self::Listing(_) | Self::FlushDatabase => true,
             Self::Headcount(_) => !self.outputs_value(),
+            Self::FieldExpiry(_) => !self.writes(),
             // A full shard must still be able to give slots away.
             Self::Control(control) => !matches!(control.action, ControlOp::Load { .. } | ControlOp::Fill(..)),
             Self::Expiry(op) => op.only_reads() || matches!(**op, ExpiryOp::Expire(_)),
@@ -205,17 +233,20 @@ impl Op {
             Self::Listing(listing) => listing.payload_bytes(),
             Self::Eval(eval) => eval.size_bytes(),
             Self::Control(control) => control.rows().map_or(0, |rows| rows.cost().bytes as usize),
-            Self::Expiry(op) => match &**op {
-                ExpiryOp::Set { value, condition, .. } => {
-                    value.len() + condition.as_ref().map_or(0, Condition::payload_bytes)
-                }
-                _ => 0,
-            },
+            Self::Expiry(op) => op.payload_bytes(),
+            Self::FieldExpiry(on) => on.0.len() + on.1.payload_bytes(),
             Self::Collection(op) => op.payload_bytes(),
             Self::String(op) => op.payload_bytes(),
             Self::Msetnx(op) => op.value().map_or(0, |value| value.len()),
             _ => 0,
         }
+    }
+}
+
+impl ExpiryOp {
+    /// The same operation on a hash's field.
+    pub fn on_field(self, name: Blob) -> Op {
+        Op::FieldExpiry(Box::new((name, self)))
     }
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::failure::ScriptFailure;
 use crate::{
     Blob, Collection, Key, Node, Output, Page, Rejection, RetryReason, ShardTime, StepError, Stream,
-    ValueType, Version,
+    TimedHash, ValueType, Version,
 };
 
 /// A value with its type. This is a stored format: add variants only at the end.
@@ -32,6 +32,8 @@ pub enum Value {
     Node(Arc<Node>),
     /// The header of a stream.
     Stream(Arc<Stream>),
+    /// The header of a hash in which some fields have deadlines. It needs level 4.
+    TimedHash(Arc<TimedHash>),
 }
 
 impl Value {
@@ -45,6 +47,7 @@ impl Value {
         match self {
             Self::Collection(collection) => Some(collection),
             Self::Stream(stream) => Some(&stream.collection),
+            Self::TimedHash(hash) => Some(&hash.collection),
             _ => None,
         }
     }
@@ -62,7 +65,7 @@ pub struct Record {
     pub value: Value,
     /// The version that `WATCH` sees.
     pub version: Version,
-    /// The shard's time at which the key is due to be expired. For a token, its date:
+    /// The shard's time at which the key, or [some of its fields](TimedHash), are due to be expired. For a token, its date:
     /// once a [`TokenWindow`](crate::TokenWindow) has left this behind, the store may drop it. For a deletion record, its
     /// [period](crate::TokenWindow::period).
     pub deadline_ms: Option<u64>,

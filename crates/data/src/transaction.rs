@@ -171,7 +171,7 @@ impl Step {
     /// Its operation, if that has to do with a deadline.
     #[inline]
     pub fn expiry_op(&self) -> Option<&ExpiryOp> {
-        if let Op::Expiry(op) = &self.op { Some(op) } else { None }
+        self.op.on_deadline()
     }
 
     pub(crate) fn payload_bytes(&self) -> usize {

@@ -51,7 +51,7 @@ pub enum Skip {
     Modules,
     /// Keys of other types that Skein lacks
     OtherTypes,
-    /// Hashes and sets in which a field or a member has a lifetime of its own
+    /// Sets in which a member has a lifetime of its own
     FieldLifetimes,
     /// Libraries of functions
     Functions,

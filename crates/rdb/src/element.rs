@@ -32,6 +32,8 @@ pub enum Element {
     Counters(StreamCounters),
     /// A part of the stream's consumer group with this name. The groups come one by one, between the entries and the counters.
     Group(Blob, Box<GroupPart>),
+    /// A [field](Self::Field) that ends at this Unix time, in milliseconds.
+    TimedField(Blob, Blob, i64),
 }
 
 /// A part of a consumer group.
@@ -84,6 +86,14 @@ impl GroupPart {
 }
 
 impl Element {
+    /// A hash's field, which may have a deadline.
+    pub fn of_field(name: Blob, value: Blob, deadline_ms: Option<i64>) -> Self {
+        match deadline_ms {
+            Some(deadline_ms) => Self::TimedField(name, value, deadline_ms),
+            None => Self::Field(name, value),
+        }
+    }
+
     /// A stream's last element. `XADD` can count beyond what `XSETID` takes, in Redis too, so the count stops there.
     pub fn of_counters(counters: StreamCounters) -> Self {
         Self::Counters(StreamCounters {
@@ -115,7 +125,7 @@ impl Element {
             Self::Item(_) => ValueType::List,
             Self::Member(_) => ValueType::Set,
             Self::Scored(..) => ValueType::SortedSet,
-            Self::Field(..) => ValueType::Hash,
+            Self::Field(..) | Self::TimedField(..) => ValueType::Hash,
             Self::Entry(..) | Self::Group(..) | Self::Counters(_) => ValueType::Stream,
         }
     }
@@ -126,7 +136,9 @@ impl Element {
             Self::String(only) | Self::Item(only) | Self::Member(only) | Self::Scored(only, _) => {
                 (Some(only), &[][..])
             }
-            Self::Field(name, value) => (Some(name), std::slice::from_ref(value)),
+            Self::Field(name, value) | Self::TimedField(name, value, _) => {
+                (Some(name), std::slice::from_ref(value))
+            }
             Self::Entry(_, words) => (None, &words[..]),
             Self::Counters(_) => (None, &[][..]),
             Self::Group(group, part) => match &**part {
@@ -158,7 +170,10 @@ impl Element {
     pub fn unique_name(&self) -> Option<&Blob> {
         match self {
             Self::String(_) | Self::Item(_) | Self::Entry(..) | Self::Counters(_) | Self::Group(..) => None,
-            Self::Member(name) | Self::Scored(name, _) | Self::Field(name, _) => Some(name),
+            Self::Member(name)
+            | Self::Scored(name, _)
+            | Self::Field(name, _)
+            | Self::TimedField(name, ..) => Some(name),
         }
     }
 }
@@ -231,7 +246,7 @@ pub enum Unsupported {
     Module(String),
     /// A value of another built-in type, with that type's name.
     OtherType(String),
-    /// A hash or a set in which a field or a member has a lifetime of its own.
+    /// A set in which a member has a lifetime of its own.
     FieldLifetimes,
     /// A library of functions, with its first line.
     Functions(String),
@@ -246,7 +261,7 @@ impl fmt::Display for Unsupported {
         match self {
             Self::Module(name) => write!(f, "data of a module ({})", name.escape_debug()),
             Self::OtherType(name) => write!(f, "a value of the type {}", name.escape_debug()),
-            Self::FieldLifetimes => write!(f, "hash fields or set members with lifetimes of their own"),
+            Self::FieldLifetimes => write!(f, "set members with lifetimes of their own"),
             Self::Functions(name) => write!(f, "a library of functions ({})", name.escape_debug()),
             Self::KeyTooLarge => write!(f, "a key over the limit of {MAX_KEY_BYTES} bytes"),
             Self::ValueTooLarge => {

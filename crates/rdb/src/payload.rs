@@ -1,21 +1,24 @@
 //! The payload of `DUMP` and `RESTORE`: a type code, a value, two bytes of version and eight of checksum.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use skein_data::limits::{ELEMENT_OVERHEAD_BYTES, MAX_TRANSACTION_BYTES};
-use skein_data::{Blob, Contents};
+use skein_data::{Blob, Contents, Fields};
 
 use crate::decoder::{Decoder, Version};
 use crate::element::{Element, GroupPart, StreamCheck, Unsupported, ValueSink};
 use crate::input::{CRC, Input};
 use crate::output::{put_number, put_string};
 use crate::stream::put_stream;
-use crate::value::{HASH, LIST, SET, SORTED_SET, STRING};
+use crate::value::{HASH, LIST, SET, SORTED_SET, STRING, TIMED_HASH};
 
 /// That of Redis 5. A server takes payloads of its own version and of older ones, so every later Redis and Valkey takes these.
 const WRITTEN_VERSION: u16 = 9;
 /// That of Redis 7, the first that has all of a stream's counters.
 const STREAM_VERSION: u16 = 10;
+/// That of Redis 7.4, the first whose fields have deadlines. Valkey has another format for those.
+const TIMED_HASH_VERSION: u16 = 12;
 
 /// A whole value.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +27,8 @@ pub enum Value {
     String(Blob),
     /// A hash, a list, a set or a sorted set.
     Collection(Contents),
+    /// A hash, and those of its fields that have deadlines, with their Unix times.
+    TimedHash(Fields, Vec<(Blob, u64)>),
 }
 
 /// Why a payload has no value.
@@ -48,6 +53,19 @@ pub fn encode(value: &Value) -> Vec<u8> {
         Value::String(string) => {
             out.push(STRING);
             put_string(&mut out, string);
+        }
+        Value::TimedHash(fields, deadlines) => {
+            let deadlines = BTreeMap::from_iter(deadlines.iter().cloned());
+            let earliest_ms = deadlines.values().copied().min().unwrap_or(0);
+            out.push(TIMED_HASH);
+            out.extend(earliest_ms.to_le_bytes());
+            put_number(&mut out, fields.len() as u64);
+            for (name, value) in fields {
+                put_number(&mut out, deadlines.get(name).map_or(0, |ms| ms - earliest_ms + 1));
+                put_string(&mut out, name);
+                put_string(&mut out, value);
+            }
+            return seal(out, TIMED_HASH_VERSION);
         }
         Value::Collection(Contents::List(items)) => put_all(&mut out, LIST, items, put_string),
         Value::Collection(Contents::Stream(stream)) => {
@@ -127,10 +145,10 @@ fn assemble(elements: Vec<Element>) -> Option<Value> {
         Element::Item(_) => Contents::List(Vec::new()),
         Element::Member(_) => Contents::Set(Vec::new()),
         Element::Scored(..) => Contents::SortedSet(Vec::new()),
-        Element::Field(..) => Contents::Hash(Vec::new()),
+        Element::Field(..) | Element::TimedField(..) => Contents::Hash(Vec::new()),
         Element::Entry(..) | Element::Group(..) | Element::Counters(_) => Contents::Stream(Box::default()),
     };
-    let mut groups = Vec::new();
+    let (mut groups, mut deadlines) = (Vec::new(), Vec::new());
     for element in elements {
         match (&mut contents, element) {
             (Contents::List(all), Element::Item(one)) | (Contents::Set(all), Element::Member(one)) => {
@@ -138,6 +156,10 @@ fn assemble(elements: Vec<Element>) -> Option<Value> {
             }
             (Contents::SortedSet(all), Element::Scored(member, score)) => all.push((score, member)),
             (Contents::Hash(all), Element::Field(name, value)) => all.push((name, value)),
+            (Contents::Hash(all), Element::TimedField(name, value, deadline_ms)) => {
+                deadlines.push((name.clone(), deadline_ms.max(0) as u64));
+                all.push((name, value));
+            }
             (Contents::Stream(stream), Element::Entry(id, words)) => stream.entries.push((id, words)),
             (Contents::Stream(stream), Element::Counters(counters)) => stream.counters = counters,
             (Contents::Stream(_), Element::Group(name, part)) => part.add_to(name, &mut groups)?,
@@ -146,6 +168,7 @@ fn assemble(elements: Vec<Element>) -> Option<Value> {
     }
     Some(Value::Collection(match contents {
         Contents::Stream(stream) => Contents::stream(*stream, groups),
+        Contents::Hash(fields) if !deadlines.is_empty() => return Some(Value::TimedHash(fields, deadlines)),
         other => other,
     }))
 }

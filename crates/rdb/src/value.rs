@@ -21,6 +21,7 @@ pub(crate) const LIST: u8 = 1;
 pub(crate) const SET: u8 = 2;
 pub(crate) const HASH: u8 = 4;
 pub(crate) const SORTED_SET: u8 = 5;
+pub(crate) const TIMED_HASH: u8 = 24;
 
 type Names = Rc<[Option<Blob>]>;
 
@@ -40,7 +41,7 @@ impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
             (11, _) => self.packed(Intset, member),
             (20, _) => self.packed(Listpack, member),
             (34, Redis(16..)) => self.input.skip(8).and_then(|()| self.packed_with_deadlines(member)),
-            (35, Redis(16..)) => self.input.skip(8).and_then(|()| self.each_after_deadline(Self::member)),
+            (35, Redis(16..)) => self.input.skip(8).and_then(|()| self.each_after_deadline(1, Self::member)),
 
             (3, _) => self.each(|this| scored(this.word()?, this.decimal_score()?)),
             (SORTED_SET, _) => {
@@ -53,13 +54,17 @@ impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
             (9, _) => self.packed(Zipmap, field),
             (13, _) => self.packed(Ziplist, field),
             (16, _) => self.packed(Listpack, field),
-            (22, Redis(12..)) => self.each_after_deadline(Self::field),
+            (22, Redis(12..)) => self.each_after_deadline(1, Self::field),
             (23, Redis(12..)) => self.packed_with_deadlines(field),
-            // The same two, after the earliest deadline.
-            (24 | 25, Redis(12..)) => self.input.skip(8).and_then(|()| self.value(code - 2)),
+            // The same two, after the earliest deadline. In the first, the others count from that.
+            (TIMED_HASH, Redis(12..)) => {
+                let earliest_ms = i64::from_le_bytes(self.input.array()?);
+                self.each_after_deadline(earliest_ms, Self::field)
+            }
+            (25, Redis(12..)) => self.input.skip(8).and_then(|()| self.packed_with_deadlines(field)),
             (22, Valkey(_)) => self.each(|this| {
                 let (field, deadline) = (this.field()?, i64::from_le_bytes(this.input.array()?));
-                this.note_deadline(deadline != -1).map(|()| field)
+                this.with_deadline(field, Some(deadline).filter(|&ms| ms != -1))
             }),
             (29, Redis(15..)) => self.own_template().and_then(|names| self.packed_values(Some(names))),
             (30, Redis(15..)) => self.packed_values(None),
@@ -93,17 +98,31 @@ impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
         (0..self.input.number()?).try_for_each(|_| read(self).and_then(|element| self.emit(element)))
     }
 
-    fn each_after_deadline(&mut self, read: fn(&mut Self) -> Result<Option<Element>>) -> Result<()> {
+    /// Before each element is 0 for no deadline, 1 for `first_ms`, and so on.
+    fn each_after_deadline(
+        &mut self,
+        first_ms: i64,
+        read: fn(&mut Self) -> Result<Option<Element>>,
+    ) -> Result<()> {
         self.each(|this| {
-            let deadline = this.input.number()?;
-            this.note_deadline(deadline != 0)?;
-            read(this)
+            let (later_ms, element) = (this.input.number()?.checked_sub(1), read(this)?);
+            this.with_deadline(element, later_ms.map(|ms| first_ms.saturating_add_unsigned(ms)))
         })
     }
 
-    /// A collection keeps its encoding with deadlines after the last of them has gone, and can then be taken.
-    fn note_deadline(&mut self, has_one: bool) -> Result<()> {
-        if has_one { self.unsupported(Unsupported::FieldLifetimes) } else { Ok(()) }
+    /// A set keeps its encoding with deadlines after the last of them has gone, and can then be taken.
+    fn with_deadline(
+        &mut self,
+        element: Option<Element>,
+        deadline_ms: Option<i64>,
+    ) -> Result<Option<Element>> {
+        match element {
+            Some(Element::Field(name, value)) => Ok(Some(Element::of_field(name, value, deadline_ms))),
+            Some(_) if deadline_ms.is_some() => {
+                self.unsupported(Unsupported::FieldLifetimes).map(|()| element)
+            }
+            _ => Ok(element),
+        }
     }
 
     fn member(&mut self) -> Result<Option<Element>> {
@@ -162,8 +181,11 @@ impl<R: Read, S: ValueSink> Decoder<'_, R, S> {
 
     fn packed_with_deadlines(&mut self, read: fn(&mut Entries) -> Result<Option<Element>>) -> Result<()> {
         self.unpack_each(Listpack, |this, entries| {
-            this.emit(read(entries)?)?;
-            this.note_deadline(*entries.entry()? != *b"0")
+            let element = read(entries)?;
+            let deadline_ms =
+                parse_integer(&entries.entry()?).ok_or(Error::Corrupt("a deadline is no number"))?;
+            let element = this.with_deadline(element, Some(deadline_ms).filter(|&ms| ms != 0))?;
+            this.emit(element)
         })
     }
 

@@ -130,6 +130,9 @@ impl Serialize for Item<'_> {
                 map.serialize_entry("args", &Vec::from_iter(args.iter().map(|arg| Text(arg))))?;
             }
         }
+        if self.0.is_some_and(Edit::is_expiry) {
+            map.serialize_entry("expired", &true)?;
+        }
         map.end()
     }
 }

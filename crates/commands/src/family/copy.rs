@@ -1,8 +1,8 @@
 //! `COPY`, `MOVE`, `RENAME` and `RENAMENX`. A collection's pages are named after its key, so even a rename copies the whole value.
 
 use skein_data::{
-    CollectionOp, Contents, Database, Deadline, ExpireIf, ExpiryOp, GroupContents, GroupsQuery, Level, Op,
-    Output, StepError, StreamContents, StreamOp, ValueType,
+    Blob, CollectionOp, Contents, Database, Deadline, ExpireIf, ExpiryOp, GroupContents, GroupsQuery, HashOp,
+    Level, Op, Output, StepError, StreamContents, StreamOp, ValueType,
 };
 use skein_rdb::payload::Value;
 
@@ -96,12 +96,43 @@ fn copy_value(
     // Each shard has its own time, so what carries over is the time that was left when the source was read.
     let left = data.read(source, ExpiryOp::Left)?;
     let value = read_value(data, value_type, source)?;
+    let fields_left = field_times(data, value_type, source, ExpiryOp::Left)?;
     let data = &mut data.to(database);
     write_value(data, destination, value)?;
+    // A field that waits for others to end with it has no time left, but is still there.
+    limit_fields(data, destination, fields_left, |left_ms| Deadline::In(left_ms.max(1)))?;
     if let Output::Integer(left_ms @ 0..) = left {
         data.write(destination, ExpiryOp::Limit(Deadline::In(left_ms as u64), ExpireIf::default()))?;
     }
     Ok(true)
+}
+
+/// The fields of the key that have deadlines, each with what `read` outputs for it.
+pub(super) fn field_times(
+    data: &mut Access,
+    value_type: ValueType,
+    key: &[u8],
+    read: ExpiryOp,
+) -> Result<Vec<(Blob, u64)>, Error> {
+    let mut times = Vec::new();
+    if value_type == ValueType::Hash && data.level >= Level::DATABASES {
+        for name in data.read(key, HashOp::TimedNames)?.elements() {
+            if let Output::Integer(time_ms @ 0..) = data.read(key, read.clone().on_field(name.clone()))? {
+                times.push((name, time_ms as u64));
+            }
+        }
+    }
+    Ok(times)
+}
+
+fn limit_fields(
+    data: &mut Access,
+    key: &[u8],
+    times: Vec<(Blob, u64)>,
+    deadline: fn(u64) -> Deadline,
+) -> Result<(), Error> {
+    let limit = |(name, time_ms)| ExpiryOp::Limit(deadline(time_ms), ExpireIf::default()).on_field(name);
+    times.into_iter().try_for_each(|field| data.write(key, limit(field)))
 }
 
 pub(super) fn read_value(data: &mut Access, value_type: ValueType, key: &[u8]) -> Result<Value, Error> {
@@ -133,5 +164,10 @@ pub(super) fn write_value(data: &mut Access, key: &[u8], value: Value) -> Result
             data.write(key, Op::Collection(CollectionOp::Copy(contents).into()))
         }
         Value::Collection(contents) => data.write(key, contents),
+        Value::TimedHash(fields, deadlines) => {
+            Error::unless_active(Level::DATABASES, data.level)?;
+            write_value(data, key, Value::Collection(Contents::Hash(fields)))?;
+            limit_fields(data, key, deadlines, Deadline::At)
+        }
     }
 }

@@ -1,11 +1,11 @@
 //! `DUMP` and `RESTORE`, with the payloads of Redis and Valkey.
 
-use skein_data::{Deadline, ExpireIf, ExpiryOp, Op, Output};
+use skein_data::{Contents, Deadline, ExpireIf, ExpiryOp, Op, Output};
 use skein_rdb::Unsupported;
-use skein_rdb::payload::{self, PayloadError};
+use skein_rdb::payload::{self, PayloadError, Value};
 
 use super::collections::Parsed;
-use super::copy::{read_value, write_value};
+use super::copy::{field_times, read_value, write_value};
 use crate::Args;
 use crate::error::Error;
 use crate::plan::{integer, is};
@@ -15,7 +15,16 @@ use crate::reply::Shape;
 pub fn dump(args: Args<'_>) -> Parsed<'_> {
     Ok(Procedure::new(Shape::First, move |data| {
         let Some(value_type) = data.value_type(args[0])? else { return Ok(Output::Nil) };
-        Ok(Output::String(payload::encode(&read_value(data, value_type, args[0])?).into()))
+        let value = match (
+            read_value(data, value_type, args[0])?,
+            field_times(data, value_type, args[0], ExpiryOp::UnixTime)?,
+        ) {
+            (Value::Collection(Contents::Hash(fields)), times) if !times.is_empty() => {
+                Value::TimedHash(fields, times)
+            }
+            (value, _) => value,
+        };
+        Ok(Output::String(payload::encode(&value).into()))
     }))
 }
 

@@ -16,10 +16,10 @@ pub(super) struct ExpiryFormat {
     is_unix_time: bool,
 }
 
-const EX: ExpiryFormat = ExpiryFormat { unit_ms: 1_000, is_unix_time: false };
-const PX: ExpiryFormat = ExpiryFormat { unit_ms: 1, is_unix_time: false };
-const EXAT: ExpiryFormat = ExpiryFormat { unit_ms: 1_000, is_unix_time: true };
-const PXAT: ExpiryFormat = ExpiryFormat { unit_ms: 1, is_unix_time: true };
+pub(super) const EX: ExpiryFormat = ExpiryFormat { unit_ms: 1_000, is_unix_time: false };
+pub(super) const PX: ExpiryFormat = ExpiryFormat { unit_ms: 1, is_unix_time: false };
+pub(super) const EXAT: ExpiryFormat = ExpiryFormat { unit_ms: 1_000, is_unix_time: true };
+pub(super) const PXAT: ExpiryFormat = ExpiryFormat { unit_ms: 1, is_unix_time: true };
 
 impl ExpiryFormat {
     /// The format that an option of `SET` names.
@@ -33,7 +33,7 @@ impl ExpiryFormat {
         if integer(word)? > 0 { self.read(word, command) } else { Err(Error::ExpireTime(command)) }
     }
 
-    fn read(self, word: &[u8], command: &'static str) -> Result<Deadline, Error> {
+    pub fn read(self, word: &[u8], command: &'static str) -> Result<Deadline, Error> {
         let time_ms = integer(word)?.checked_mul(self.unit_ms).ok_or(Error::ExpireTime(command))?;
         let time_ms = time_ms.try_into().unwrap_or(0);
         Ok(if self.is_unix_time { Deadline::At(time_ms) } else { Deadline::In(time_ms) })

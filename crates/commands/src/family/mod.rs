@@ -14,6 +14,7 @@ pub(crate) mod connection;
 pub(crate) mod copy;
 pub(crate) mod dump;
 pub(crate) mod expiry;
+pub(crate) mod field_expiry;
 pub(crate) mod groups;
 pub(crate) mod hashes;
 pub(crate) mod inquiry;

@@ -5,14 +5,18 @@
 
 use std::collections::BTreeSet;
 
-use skein_data::{Key, Precision, ShardId, SlotMap, Step};
+use skein_data::{Blob, Key, Op, Precision, ShardId, SlotMap, Step};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct ProvenTimes {
     /// The shard whose time is exact.
     exact: Option<ShardId>,
-    /// The keys whose `TTL`s are right.
-    ttls: BTreeSet<Key>,
+    /// The keys and the fields whose `TTL`s are right.
+    ttls: BTreeSet<(Key, Option<Blob>)>,
+}
+
+fn subject(step: &Step) -> (Key, Option<Blob>) {
+    (step.key.clone(), if let Op::FieldExpiry(on) = &step.op { Some(on.0.clone()) } else { None })
 }
 
 impl ProvenTimes {
@@ -23,13 +27,13 @@ impl ProvenTimes {
         let is_alone = |first: &ShardId| is_read && steps.iter().all(|step| shard(step) == *first);
         Self {
             exact: showing(Precision::Millis).next().map(shard).or(steps.first().map(shard).filter(is_alone)),
-            ttls: showing(Precision::Seconds).map(|step| step.key.clone()).collect(),
+            ttls: showing(Precision::Seconds).map(subject).collect(),
         }
     }
 
     /// Whether this `TTL` or `PTTL` is right.
     pub fn covers(&self, step: &Step, slots: &SlotMap) -> bool {
         self.exact == Some(slots.shard_of(&step.key))
-            || (step.shows_time() == Some(Precision::Seconds) && self.ttls.contains(&step.key))
+            || (step.shows_time() == Some(Precision::Seconds) && self.ttls.contains(&subject(step)))
     }
 }

@@ -12,8 +12,9 @@ use crate::error::Error;
 use crate::family::blocking::{self, Forms, WaitParser};
 use crate::family::scripts::{self, Call};
 use crate::family::{
-    Context, acl, algebra, bits, channels, cluster, conditions, connection, copy, dump, expiry, groups,
-    hashes, inspect, keys, lists, scan, server, sets, sort, sorted_sets, stream_info, streams, strings,
+    Context, acl, algebra, bits, channels, cluster, conditions, connection, copy, dump, expiry, field_expiry,
+    groups, hashes, inspect, keys, lists, scan, server, sets, sort, sorted_sets, stream_info, streams,
+    strings,
 };
 use crate::plan::{Plan, is};
 use crate::procedure::ProcedureParser;
@@ -291,6 +292,18 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("hdel", -3, hashes::hdel, "Deletes fields.").writes(First),
             data("hincrbyfloat", 4, hashes::hincrbyfloat, "Adds a floating-point number to a field.").writes(First),
             data("hincrby", 4, hashes::hincrby, "Adds a number to a field and returns the sum.").writes(First),
+            data("hexpire", -6, field_expiry::hexpire, "Ends fields after some seconds.").writes(First).since(Level::DATABASES),
+            data("hpexpire", -6, field_expiry::hpexpire, "Ends fields after some milliseconds.").writes(First).since(Level::DATABASES),
+            data("hexpireat", -6, field_expiry::hexpireat, "Ends fields at a Unix time.").writes(First).since(Level::DATABASES),
+            data("hpexpireat", -6, field_expiry::hpexpireat, "Ends fields at a Unix time in ms.").writes(First).since(Level::DATABASES),
+            data("httl", -5, field_expiry::httl, "Returns the seconds that fields have left.").reads(First).since(Level::DATABASES),
+            data("hpttl", -5, field_expiry::hpttl, "Returns the milliseconds that fields have left.").reads(First).since(Level::DATABASES),
+            data("hexpiretime", -5, field_expiry::hexpiretime, "Returns the Unix times at which fields end.").reads(First).since(Level::DATABASES),
+            data("hpexpiretime", -5, field_expiry::hpexpiretime, "Returns the Unix times in ms at which fields end.").reads(First).since(Level::DATABASES),
+            data("hpersist", -5, field_expiry::hpersist, "Takes fields' deadlines away.").writes(First).since(Level::DATABASES),
+            data("hgetex", -5, field_expiry::hgetex, "Returns fields' values and changes their deadlines.").writes(First).since(Level::DATABASES),
+            data("hgetdel", -5, field_expiry::hgetdel, "Deletes fields and returns their values.").writes(First).since(Level::DATABASES),
+            procedure("hsetex", -6, field_expiry::hsetex, "Sets fields and their deadlines, if an optional condition holds.").writes(First).since(Level::DATABASES),
         ]),
         ("list", &[
             data("llen", 2, lists::llen, "Counts the elements.").reads(First),

@@ -48,7 +48,7 @@ pub struct Change {
 /// One thing that a transaction has done to a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edit {
-    /// Which member of a batch has done it, or else 0.
+    /// Which member of a batch has done it, or else 0. An [expiry](Self::is_expiry) has a number that no member has.
     pub member: u16,
     /// Orders a member's edits on different shards.
     pub position: u32,
@@ -87,6 +87,13 @@ pub enum EditOp {
 }
 
 impl Edit {
+    const EXPIRY: u16 = u16::MAX;
+
+    /// Whether it removes a key, or some of its fields, because their time is up.
+    pub fn is_expiry(&self) -> bool {
+        self.member == Self::EXPIRY
+    }
+
     /// Its key, with the database.
     pub fn whole_key(&self) -> Key {
         if self.op == EditOp::Flush { self.database.all_keys() } else { self.database.key(self.key.clone()) }

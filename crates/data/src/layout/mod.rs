@@ -15,6 +15,7 @@ mod node;
 mod packed;
 mod page;
 mod stream;
+mod timed;
 
 use std::sync::Arc;
 
@@ -29,6 +30,8 @@ pub use self::page::Page;
 pub(crate) use self::page::{Entry, Field};
 pub(crate) use self::stream::{Block, PackedEntry, Size, StreamState, Summary};
 pub use self::stream::{StreamCounters, StreamId};
+pub use self::timed::TimedHash;
+pub(crate) use self::timed::{HashTimes, Scale};
 use crate::{Blob, Key, Space, ValueType};
 
 /// A slot's record is named like a page, with this added to its number.
@@ -111,6 +114,13 @@ impl Collection {
     pub fn page_keys(&self, owner: &Key) -> impl Iterator<Item = Key> {
         let slots = (0..self.slots.total).map(|slot| FIRST_SLOT + slot);
         (0..self.table.pages).chain(slots).map(|number| page_key(owner, number))
+    }
+
+    /// Forgets the free list if no slot is in use, so that compaction can drop it.
+    pub(crate) fn drop_idle_slots(&mut self) {
+        if self.slots.free == self.slots.total {
+            self.slots = Slots::default();
+        }
     }
 
     /// Whether it lies whole in its key's record.

@@ -105,7 +105,10 @@ pub fn fits(old: &[Step], new: &[Step], verdict: &Verdict, have_room: bool) -> b
     kept.iter().zip(new).enumerate().rev().all(|(at, (was, step))| {
         let is_open = is_open(new, at);
         let stays_open = is_open && !read_later.contains(&step.key) && (have_room || !step.op.uses_table());
-        if !is_open && step.op.uses_key() && !matches!(step.expiry_op(), Some(ExpiryOp::Limit(..))) {
+        if !is_open
+            && step.op.uses_key()
+            && !matches!(&step.op, Op::Expiry(op) if matches!(**op, ExpiryOp::Limit(..)))
+        {
             read_later.insert(&step.key);
         }
         was.key == step.key

@@ -111,7 +111,13 @@ impl Part {
     ) -> Option<Vec<Write>> {
         let misses = view.miss_count();
         let (snapshot, due, _) = self.snapshot(&BTreeSet::from([key.clone()]), time, budget, view)?;
-        (snapshot.truncated_at.is_none() && due.is_empty() && view.miss_count() == misses)
+        // A loan leaves out its records' deadlines, without which those of fields mean nothing.
+        let mut records = snapshot.records.iter().flat_map(|(_, record)| record);
+        let has_timed_fields = records.any(|record| matches!(record.value, Value::TimedHash(_)));
+        (!has_timed_fields
+            && snapshot.truncated_at.is_none()
+            && due.is_empty()
+            && view.miss_count() == misses)
             .then_some(snapshot.records)
     }
 }

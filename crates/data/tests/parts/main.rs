@@ -4,6 +4,7 @@ mod claims;
 mod collections;
 mod costs;
 mod expectations;
+mod field_lifetimes;
 mod groups;
 mod hashes;
 mod joining;

@@ -13,6 +13,7 @@
 //! - A stream with consumer groups also has `"groups":[{"name":"mail","last_id":"1-0","entries_read":1,"consumers":[…]}]`. A consumer is
 //!   `{"name":"w1","seen_at_ms":1800000000000,"pending":[["1-0",1800000000000,1]]}`, with the time and the number of each delivery.
 //! - `"db":3` names a key's database, and is left out for database 0.
+//! - A hash's field with a lifetime has its Unix time in milliseconds for a third item.
 //! - A score is a number, `"inf"` or `"-inf"`.
 //! - `expires_at_ms` is a Unix time, and is left out if the key has no lifetime.
 //! - An [`Export`] of several keys has `"export":"first"` in one line, and `"export":"last"` in another. Either alone is an error.

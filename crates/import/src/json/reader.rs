@@ -281,6 +281,10 @@ struct Collection<'k, 'a, S> {
     value_type: ValueType,
 }
 
+/// A name, a value, and perhaps a deadline.
+#[derive(Deserialize)]
+struct ListedField(Word, Word, #[serde(default)] serde_json::Value);
+
 fn field((name, value): (Word, Word)) -> Element {
     Element::Field(name.0, value.0)
 }
@@ -299,7 +303,12 @@ impl<'de, S: KeySink> Visitor<'de> for Collection<'_, '_, S> {
     fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<(), A::Error> {
         self.keys.add_all(|| {
             Ok(match self.value_type {
-                ValueType::Hash => array.next_element()?.map(field),
+                ValueType::Hash => match array.next_element()? {
+                    Some(ListedField(name, value, time)) => {
+                        Some(Element::of_field(name.0, value.0, plausible(time)?))
+                    }
+                    None => None,
+                },
                 ValueType::SortedSet => array.next_element()?.map(scored),
                 ValueType::Set => array.next_element()?.map(|Word(member)| Element::Member(member)),
                 ValueType::List => array.next_element()?.map(|Word(item)| Element::Item(item)),

@@ -68,6 +68,7 @@ impl<W: Write> Export<W> {
             }
             Element::Scored(member, score) => self.item(1, "", (Word(member), Number(score))),
             Element::Field(name, value) => self.item(1, "", (Word(name), Word(value))),
+            Element::TimedField(name, value, time_ms) => self.item(1, "", (Word(name), Word(value), time_ms)),
             Element::Entry(id, words) => {
                 self.item(2, "", (Id(id), Vec::from_iter(words.into_iter().map(Word))))
             }

@@ -83,7 +83,7 @@ fn read_database(
         if is_skein(info) && server.database == 0 { possible_share(&mut server, address)? } else { None };
     let mut scan = Scan {
         has_deadlines: server.knows("PEXPIRETIME")?,
-        has_field_deadlines: server.knows("HPEXPIRETIME")?,
+        has_field_deadlines: server.knows("HPEXPIRETIME")? && !is_below_level_4(&mut server)?,
         has_member_deadlines: server.knows("SPEXPIRETIME")?,
         allows_changes,
         server,
@@ -347,18 +347,27 @@ impl Scan<'_, '_> {
         while let Some(from) = cursor {
             let words;
             (cursor, words) = page(self.server.call(table_page(key, value_type, &from))?)?;
-            for element in words.chunks(words_per_element(value_type)) {
+            let asked = self.inner_deadlines(key, value_type, &words);
+            let times =
+                asked.map(|command| items(self.server.call(command)?)).transpose()?.unwrap_or_default();
+            for (at, element) in words.chunks(words_per_element(value_type)).enumerate() {
+                let deadline_ms = match times.get(at) {
+                    // It has gone since the page was read.
+                    Some(Reply::Integer(-2)) => continue,
+                    Some(&Reply::Integer(time_ms @ 0..)) => Some(time_ms),
+                    _ => None,
+                };
+                if value_type == ValueType::Set && deadline_ms.is_some() {
+                    return Ok(self.intake.unsupported(Unsupported::FieldLifetimes)?);
+                }
                 self.intake.element(match (value_type, element) {
                     (ValueType::Set, [member]) => Element::Member(Blob::new(member)),
-                    (ValueType::Hash, [name, value]) => Element::Field(Blob::new(name), Blob::new(value)),
+                    (ValueType::Hash, [name, value]) => {
+                        Element::of_field(Blob::new(name), Blob::new(value), deadline_ms)
+                    }
                     (_, [member, score]) => Element::Scored(Blob::new(member), parse_score(score)?),
                     _ => bail!("it gives a name without a value"),
                 })?;
-            }
-            if let Some(command) = self.inner_deadlines(key, value_type, &words)
-                && items(self.server.call(command)?)?.iter().any(|time| matches!(time, Reply::Integer(0..)))
-            {
-                return Ok(self.intake.unsupported(Unsupported::FieldLifetimes)?);
             }
         }
         Ok(())
@@ -376,6 +385,12 @@ impl Scan<'_, '_> {
         let command = Command::new(command).arg(key).arg(option).integer(names.len() as i64);
         Some(names.fold(command, Command::arg))
     }
+}
+
+/// Such a Skein knows the commands for fields' deadlines, and has none.
+fn is_below_level_4(server: &mut Requests) -> Result<bool> {
+    let ask = ["", "FIELDS", "1", ""].iter().fold(Command::new("HPEXPIRETIME"), Command::arg);
+    Ok(matches!(server.call(ask)?, Reply::Error(text) if text.contains("needs level")))
 }
 
 /// Skein limits the size and the cost of a read.

@@ -93,6 +93,7 @@ impl Entry {
             Element::Item(_) => 48,
             Element::Member(_) | Element::Field(..) => 128,
             Element::Scored(..) | Element::Counters(_) | Element::Group(..) => 256,
+            Element::TimedField(..) => 512,
             Element::Entry(_, words) => 64 + 32 * words.len(),
         };
         // The name of every page has the key in it.

@@ -229,7 +229,8 @@ impl ValueSink for Intake<'_> {
         if !element.fits() || new_group(&element).is_some_and(|name| !self.key.groups.add(name)) {
             self.unsupported(Unsupported::ValueTooLarge)?;
         }
-        if self.key.other_database.is_some() || self.key.unsupported.is_some() {
+        let has_ended = matches!(element, Element::TimedField(.., ms) if self.clock.has_passed(Some(ms)));
+        if has_ended || self.key.other_database.is_some() || self.key.unsupported.is_some() {
             return Ok(());
         } else if !self.key.stream.admits(&element) {
             let name = self.key.entry.quoted();

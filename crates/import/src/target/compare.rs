@@ -156,9 +156,13 @@ impl Comparer<'_> {
 
 fn matches(element: &Element, reply: &Reply) -> bool {
     match (element, reply) {
-        (Element::String(own) | Element::Item(own) | Element::Field(_, own), Reply::String(found)) => {
-            **own == **found
-        }
+        (
+            Element::String(own)
+            | Element::Item(own)
+            | Element::Field(_, own)
+            | Element::TimedField(_, own, _),
+            Reply::String(found),
+        ) => **own == **found,
         (Element::Scored(_, own), Reply::String(found)) => {
             parse_score(found).is_ok_and(|found| found == *own)
         }

@@ -47,7 +47,18 @@ pub(super) fn add(transaction: Transaction, entry: &Entry, piece: &[Element]) ->
         ValueType::Hash => all_in("HSET"),
         ValueType::Stream => return add_to_stream(transaction, entry, piece),
     };
-    transaction.command(command)
+    let limit = |element: &Element| {
+        let Element::TimedField(name, _, deadline_ms) = element else { return None };
+        Some(
+            Command::new("HPEXPIREAT")
+                .key(&entry.name)
+                .integer(*deadline_ms)
+                .arg("FIELDS")
+                .arg("1")
+                .arg(name),
+        )
+    };
+    piece.iter().filter_map(limit).fold(transaction.command(command), Transaction::command)
 }
 
 fn add_to_stream(transaction: Transaction, entry: &Entry, piece: &[Element]) -> Transaction {

@@ -143,17 +143,23 @@ fn what_skein_cannot_hold_is_named_and_the_rest_is_read() {
         ("large:element", Unsupported::ValueTooLarge),
         ("module", Unsupported::Module("test___dt".into())),
         ("(file)", Unsupported::Functions("#!lua name=library".into())),
-        ("fields:small", Unsupported::FieldLifetimes),
-        ("fields:large", Unsupported::FieldLifetimes),
         ("array", Unsupported::OtherType("array".into())),
         ("members:small", Unsupported::FieldLifetimes),
         ("members:large", Unsupported::FieldLifetimes),
     ];
-    let counts = [("redis-6.2", 3), ("redis-7.0", 4), ("valkey-9.1", 6), ("redis-8.8", 7), ("redis-8.12", 9)];
+    let counts = [("redis-6.2", 3), ("redis-7.0", 4), ("valkey-9.1", 4), ("redis-8.8", 5), ("redis-8.12", 7)];
     for (server, count) in counts {
         let found = read(&fixture(&format!("{server}-foreign"))).unwrap();
         let expected = all[..count].iter().map(|(name, what)| (Blob::from(*name), what.clone()));
         assert_eq!(found.unsupported, expected.collect(), "{server}");
+        for (name, value) in [("fields:small", "2"), ("fields:large", "longer-than-eight")] {
+            let timed = Element::TimedField("b".into(), value.into(), 4_102_444_800_000);
+            let fields = found.keys.get(name.as_bytes()).map(|(fields, _)| fields);
+            let is_read = fields.is_some_and(|it| {
+                it.contains(&timed) && it.contains(&Element::Field("a".into(), "1".into()))
+            });
+            assert_eq!(is_read, server > "redis-8", "{server} {name}");
+        }
         let entry =
             |ms, words: [&str; 2]| Element::Entry(StreamId { ms, sequence: 1 }, words.map(Blob::from).into());
         let stream = &found.keys[&b"stream"[..]].0;

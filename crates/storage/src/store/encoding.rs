@@ -202,23 +202,37 @@ pub(super) fn decode_record(bytes: &[u8], folder: &Path) -> Result<Option<Record
 
 /// The type of an ordinary key's encoded record.
 pub(super) fn kind(bytes: &[u8], folder: &Path) -> Result<ValueType, Error> {
-    /// The variants of [`skein_data::Value`], without their contents.
-    #[derive(Deserialize)]
-    enum Tag {
-        String,
-        Token,
-        Collection(ValueType),
-        Page,
-        LargeField,
-        FreeSlot,
-        Node,
-        Stream,
-    }
     match postcard::from_bytes::<(Option<u64>, Version, Tag)>(bytes) {
         Ok((.., Tag::String)) => Ok(ValueType::String),
         Ok((.., Tag::Collection(value_type))) => Ok(value_type),
         Ok((.., Tag::Stream)) => Ok(ValueType::Stream),
+        Ok((.., Tag::TimedHash { .. })) => Ok(ValueType::Hash),
         _ => Err(Error::corrupt(folder, "a record cannot be decoded")),
+    }
+}
+
+/// The variants of [`skein_data::Value`], with only the start of their contents.
+#[derive(Deserialize)]
+enum Tag {
+    String,
+    Token,
+    Collection(ValueType),
+    Page,
+    LargeField,
+    FreeSlot,
+    Node,
+    Stream,
+    TimedHash { ends_after_ms: Option<u64> },
+}
+
+/// An encoded key's [end](Record::end_ms), or the end of time if it has none.
+pub(super) fn end_ms(bytes: &[u8]) -> u64 {
+    let deadline_ms = deadline_ms(bytes);
+    match (deadline_ms < u64::MAX).then(|| postcard::from_bytes::<(Option<u64>, Version, Tag)>(bytes)) {
+        Some(Ok((.., Tag::TimedHash { ends_after_ms }))) => {
+            deadline_ms.saturating_add(ends_after_ms.unwrap_or(u64::MAX))
+        }
+        _ => deadline_ms,
     }
 }
 

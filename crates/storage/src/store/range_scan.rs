@@ -56,7 +56,7 @@ impl KeySnapshot {
             [slots.start, slots.end].map(|slot| SortPrefix(u64::from(slot) << SortPrefix::BITS_IN_SLOT));
         while from < end {
             from = self.0.scan_batch([from, end], MAX_ROWS, |_, value| {
-                visit(Some(encoding::deadline_ms(value)).filter(|&at_ms| at_ms < u64::MAX));
+                visit(Some(encoding::end_ms(value)).filter(|&at_ms| at_ms < u64::MAX));
                 Ok(true)
             })?;
         }
@@ -76,7 +76,7 @@ impl KeySnapshot {
         let (mut walked, mut name_bytes, mut due_bytes) = (WalkResult::default(), 0, 0);
         let span = [walk.cursor.min(end), end].map(|cursor| SortPrefix(cursor * GRAIN));
         let next = self.0.scan_batch(span, rows, |name, value| {
-            if gone_ms.is_some_and(|gone_ms| encoding::deadline_ms(value) <= gone_ms) {
+            if gone_ms.is_some_and(|gone_ms| encoding::end_ms(value) <= gone_ms) {
                 return Ok(true);
             }
             if encoding::deadline_ms(value) <= now_ms {

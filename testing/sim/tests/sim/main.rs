@@ -30,6 +30,7 @@ mod early_ends;
 mod expiry;
 mod failover;
 mod fairness;
+mod field_lifetimes;
 mod five;
 mod fleet;
 mod floods;

@@ -5,6 +5,7 @@ mod bookings;
 mod clocks;
 mod damage;
 mod databases;
+mod fields;
 mod following;
 mod limits;
 #[cfg(target_os = "linux")]

@@ -125,7 +125,7 @@ fn each_transaction_that_changes_anything_is_one_line() {
     assert!(expires_at_ms.abs_diff(skein_check::unix_ms()) < TIMEOUT.as_millis() as u64);
     let expected = json!([
         [{"key": "brief", "op": "set", "value": "x", "expires_at_ms": expires_at_ms}],
-        [{"key": "brief", "op": "del"}],
+        [{"key": "brief", "op": "del", "expired": true}],
         [{"key": "bytes", "op": "set", "value": {"base64": "gA=="}}],
         booked,
         [{"key": "z", "op": "zadd", "args": ["1.5", "a"]}],

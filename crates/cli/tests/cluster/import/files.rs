@@ -81,7 +81,7 @@ fn keys_and_elements_of_the_largest_sizes_are_imported() {
 fn what_skein_cannot_hold_is_named_before_anything_is_written() {
     let (cluster, rdb) = (Cluster::start(1), fixture("redis-8.8-foreign"));
     let skips = ["--skip", "consumer-groups,modules,other-types,field-lifetimes,functions,too-large"];
-    for name in ["test___dt", "array", "fields:small", "name=library", "large:element", "kkkk"] {
+    for name in ["test___dt", "array", "name=library", "large:element", "kkkk"] {
         fails_saying(&mut import(&cluster, &rdb), name);
     }
     fails_saying(import(&cluster, &rdb).args(["--db", "0", "--skip", "modules"]), "too-large");
@@ -92,7 +92,15 @@ fn what_skein_cannot_hold_is_named_before_anything_is_written() {
     );
     assert_eq!(
         Vec::from_iter(contents(cluster.connect("s0a")).keys()),
-        ["fields:persisted", "members:large", "members:small", "plain", "stream"]
+        [
+            "fields:large",
+            "fields:persisted",
+            "fields:small",
+            "members:large",
+            "members:small",
+            "plain",
+            "stream"
+        ]
     );
     assert!(
         succeeds(import(&cluster, &rdb).args(["--db", "3", "--skip", "functions"]))

@@ -5,6 +5,7 @@ mod blocking;
 mod channels;
 mod collections;
 mod databases;
+mod fields;
 mod groups;
 mod lua;
 mod rights;

@@ -30,7 +30,8 @@ const COMMANDS: [(Users, &str); 5] = [
     ),
     (
         READERS,
-        "bitcount bitfield_ro bitpos dbsize dump eval eval_ro evalsha evalsha_ro exec exists expiretime get getbit getrange hexists hget \
+        "bitcount bitfield_ro bitpos dbsize dump eval eval_ro evalsha evalsha_ro exec exists expiretime get getbit getrange hexists hexpiretime hpexpiretime hpttl httl \
+         hget \
          hgetall hkeys hlen hmget hrandfield hscan hstrlen hvals keys lindex llen lpos lrange memory memory|usage mget object \
          object|encoding pexpiretime psubscribe pttl punsubscribe randomkey require scan scard script script|exists|a script|kill \
          script|load|a sdiff sinter sintercard sismember smembers smismember sort_ro srandmember sscan ssubscribe strlen subscribe \
@@ -41,7 +42,8 @@ const COMMANDS: [(Users, &str); 5] = [
     (
         WRITERS,
         "add append bitfield bitop blmove blmpop blpop brpop brpoplpush bzmpop bzpopmax bzpopmin copy decr decrby del expire expireat \
-         getdel getex getset hdel hincrby hincrbyfloat hmset hset hsetnx incr incrby incrbyfloat linsert lmove lmpop lpop lpush lpushx \
+         getdel getex getset hexpire hexpireat hgetdel hgetex hpersist hpexpire hpexpireat hsetex \
+         hdel hincrby hincrbyfloat hmset hset hsetnx incr incrby incrbyfloat linsert lmove lmpop lpop lpush lpushx \
          lrem lset ltrim move mset msetnx once outcome persist pexpire pexpireat psetex publish rename renamenx restore rpop rpoplpush rpush \
          rpushx sadd script|flush sdiffstore set setbit setex setnx setrange sinterstore smove sort spop spublish srem sunionstore \
          unlink xack xadd xautoclaim xclaim xdel xgroup xgroup|create xgroup|createconsumer xgroup|delconsumer xgroup|destroy \
@@ -55,8 +57,14 @@ const COMMANDS: [(Users, &str); 5] = [
 const KEYLESS: &str = "dbsize eval eval_ro evalsha evalsha_ro exec keys punsubscribe randomkey scan script script|exists|a script|kill \
     script|load|a sunsubscribe unsubscribe unwatch";
 
-const SPECIAL_ARGUMENTS: [&str; 4] =
-    [" STREAMS 1 0", " GROUP g c STREAMS 1 0", " 1 1 LEFT LEFT 1", " OR 1 1"];
+const SPECIAL_ARGUMENTS: [&str; 6] = [
+    " 1 FIELDS 1 1",
+    " 1 FIELDS 1 1 1",
+    " STREAMS 1 0",
+    " GROUP g c STREAMS 1 0",
+    " 1 1 LEFT LEFT 1",
+    " OR 1 1",
+];
 
 /// The routes that show no key, or only those that a restricted user may read.
 const FOR_RESTRICTED: &str = "GET /health, GET /live, GET /safe-to-stop, GET /config, GET /metrics, GET /status, GET /changes, \
