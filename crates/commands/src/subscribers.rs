@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use serde::{Deserialize, Serialize};
-use skein_data::{Blob, Glob, Map, SLOTS, Topic, slot_of};
+use skein_data::{Acl, Blob, Glob, KEY_EVENT_PREFIX, Map, Publication, SLOTS, Topic, slot_of};
 
 /// The work of trying a pattern, besides reading the channel's name.
 pub(crate) const MATCH_BYTES: usize = 32;
@@ -21,9 +21,17 @@ pub(crate) enum Kind {
 }
 
 impl Kind {
+    fn asks_for_key_events(self, name: &[u8]) -> bool {
+        self != Self::Sharded && name.starts_with(KEY_EVENT_PREFIX)
+    }
+
     /// The slots of the channels that `name` stands for.
     pub fn slots(self, name: &[u8]) -> RangeInclusive<u16> {
-        if self == Self::Pattern { 0..=SLOTS - 1 } else { slot_of(name)..=slot_of(name) }
+        if self == Self::Pattern || self.asks_for_key_events(name) {
+            0..=SLOTS - 1
+        } else {
+            slot_of(name)..=slot_of(name)
+        }
     }
 }
 
@@ -80,13 +88,26 @@ impl Subscribers {
     /// The topics whose subscribers have changed since the last call, and how many they have now.
     pub fn take_changes(&self) -> Vec<(Topic, u32)> {
         let mut tables = self.write();
-        Vec::from_iter(std::mem::take(&mut tables.changed).into_iter().map(|(kind, name)| {
-            let count = tables.by_name[kind as usize].get(&name).map_or(0, BTreeSet::len) as u32;
-            match kind {
-                Kind::Pattern => (Topic::pattern(name), count),
-                _ => (Topic::channel(name, kind == Kind::Sharded), count),
-            }
-        }))
+        let key_events =
+            tables.changed.iter().any(|(kind, name)| kind.asks_for_key_events(name)).then(|| {
+                let is_asked = |kind: Kind| {
+                    let first = tables.by_name[kind as usize].range(Blob::new(KEY_EVENT_PREFIX)..).next();
+                    first.is_some_and(|(name, _)| kind.asks_for_key_events(name))
+                };
+                (Topic::key_events(), u32::from(is_asked(Kind::Channel) || is_asked(Kind::Pattern)))
+            });
+        Vec::from_iter(
+            std::mem::take(&mut tables.changed)
+                .into_iter()
+                .map(|(kind, name)| {
+                    let count = tables.by_name[kind as usize].get(&name).map_or(0, BTreeSet::len) as u32;
+                    match kind {
+                        Kind::Pattern => (Topic::pattern(name), count),
+                        _ => (Topic::channel(name, kind == Kind::Sharded), count),
+                    }
+                })
+                .chain(key_events),
+        )
     }
 
     /// Whether no client has a subscription, or waits for one.
@@ -132,7 +153,7 @@ impl Subscribers {
 
     pub(crate) fn enter(&self, client: u64) -> Subscriber {
         self.write().by_client.insert(client, BTreeSet::new());
-        Subscriber { all: self.clone(), client }
+        Subscriber { all: self.clone(), client, acls: Vec::new() }
     }
 }
 
@@ -294,9 +315,20 @@ impl Subscribers {
 pub(crate) struct Subscriber {
     all: Subscribers,
     client: u64,
+    /// Those of the restricted users who have subscribed. A subscription outlives `AUTH` as another.
+    acls: Vec<Arc<Acl>>,
 }
 
 impl Subscriber {
+    pub fn restrict(&mut self, acl: Option<&Arc<Acl>>) {
+        self.acls.extend(acl.filter(|acl| !self.acls.contains(acl)).cloned());
+    }
+
+    /// A keyspace event names a key, which each of them must be allowed to read.
+    pub fn may_hear(&self, publication: &Publication) -> bool {
+        self.acls.iter().all(|acl| publication.concerned_key().is_none_or(|key| acl.shows_row(&key)))
+    }
+
     pub fn add(&self, kind: Kind, names: &[Blob]) {
         let mut tables = self.all.change();
         for name in names {

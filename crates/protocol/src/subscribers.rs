@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use skein_data::limits::ELEMENT_OVERHEAD_BYTES;
-use skein_data::{Blob, Glob, Output, Question, Topic};
+use skein_data::{Blob, Glob, Output, Part, Publication, Question, Topic, Verdict, Write};
 
 /// The work of looking at a topic, besides reading a name.
 pub(crate) const LOOK_BYTES: usize = 64;
@@ -13,6 +13,8 @@ pub(crate) const LOOK_BYTES: usize = 64;
 pub(crate) struct Totals {
     channels: BTreeMap<Topic, u64>,
     patterns: BTreeMap<Blob, (u64, Box<Glob>)>,
+    /// The nodes whose clients ask for keyspace events.
+    key_events: u64,
 }
 
 /// An answer in the making. There can be too many patterns or channels for one go, so the work is taken from a budget.
@@ -34,8 +36,22 @@ impl Totals {
         (self.patterns.len() * size_of::<Glob>()) as u64
     }
 
+    /// What a delivered part publishes: its own messages, and the keyspace events that somebody has asked for.
+    #[inline]
+    pub fn publications(&self, part: &Part, verdicts: &[Verdict], writes: &[Write]) -> Vec<Publication> {
+        let mut all = part.publications(verdicts);
+        if self.key_events > 0 {
+            all.extend(part.key_events(verdicts, writes));
+        }
+        all
+    }
+
     /// One node's count has changed.
     pub fn change(&mut self, topic: &Topic, old: u32, new: u32) {
+        if *topic == Topic::key_events() {
+            self.key_events = self.key_events + u64::from(new) - u64::from(old);
+            return;
+        }
         let total = match topic.is_pattern() {
             true => {
                 let compiled = || (0, Box::new(Glob::new(&topic.name)));

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use skein_data::{Blob, Glob, Key, Op, Publication, Publish, Question};
+use skein_data::{Acl, Blob, Glob, Key, Op, Publication, Publish, Question};
 
 use super::scan::pattern;
 use super::{Client, Context, Subcommands};
@@ -55,9 +56,10 @@ pub(crate) struct Change {
     pub reply: Vec<u8>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub(crate) enum Effect {
-    Add,
+    /// With the list of a restricted user.
+    Add(Option<Arc<Acl>>),
     Remove,
     /// It leaves none of any kind.
     RemoveLast,
@@ -70,6 +72,10 @@ pub(crate) enum Effect {
 }
 
 impl Change {
+    pub fn adds(&self) -> bool {
+        matches!(self.effect, Effect::Add(_))
+    }
+
     pub fn size_bytes(&self) -> usize {
         2 * self.reply.len() + size_of_val(&self.names[..])
     }
@@ -115,7 +121,7 @@ pub fn subscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -> 
         }
         all.confirm(command, kind, Some(name), &mut Writer { bytes: &mut reply, protocol: client.protocol });
     }
-    Ok(Change { client: client.id, kind, names, effect: Effect::Add, reply })
+    Ok(Change { client: client.id, kind, names, effect: Effect::Add(client.login.acl().cloned()), reply })
 }
 
 pub fn unsubscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -> Change {
@@ -146,6 +152,9 @@ pub fn unsubscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -
 
 /// It replies `receivers`. For a client's own command that is 0 here, and the channel's leader counts them.
 pub fn publish(plan: &mut Plan, kind: Kind, args: Args, receivers: u32) -> Result<Shape, Error> {
+    if Publication::is_key_event(args[0], kind == Kind::Sharded) {
+        return Err(Error::Invalid("shard channels that begin with __keyevent@ are reserved"));
+    }
     let publish = Publish { message: value(args[1]), is_sharded: kind == Kind::Sharded, receivers };
     plan.push_key(Key::data(name(args[0])?), Op::Publish(Box::new(publish))).map(|()| Shape::First)
 }

@@ -13,7 +13,10 @@ use crate::slow_log::{MAX_SLOW_REQUESTS, SLOW_US, SlowLog, SlowRequest};
 use crate::survey::{Figures, KeyCount};
 use crate::{Args, NodeInfo, USER_COUNTS, UserLoads};
 
-const CONFIG: Subcommands = Subcommands { parent: "CONFIG", usages: &[("config|get", "<pattern> ...")] };
+const CONFIG: Subcommands = Subcommands {
+    parent: "CONFIG",
+    usages: &[("config|get", "<pattern> ..."), ("config|set", "notify-keyspace-events <flags>")],
+};
 
 const LATENCY: Subcommands = Subcommands { parent: "LATENCY", usages: &[("latency|latest", "")] };
 
@@ -219,7 +222,26 @@ pub fn latency(context: &mut Context, args: Args) -> Result<(), Error> {
     Ok(())
 }
 
+/// Subscribing is what turns keyspace events on, so this only checks the flags. See `journal/keyspace-events.md`.
+fn config_set(context: &mut Context, setting: &[u8], flags: &[u8]) -> Result<(), Error> {
+    if !is(setting, "notify-keyspace-events") {
+        return Err(Error::Invalid(
+            "CONFIG SET takes only notify-keyspace-events; other settings are in cluster.toml",
+        ));
+    } else if !flags.iter().all(|flag| b"KEg$lshztdxemnocA".contains(flag)) {
+        return Err(Error::Invalid("Invalid event class character. Use 'Ag$lshzxeKEtmdn'."));
+    }
+    Error::unless_active(Level::DATABASES, context.node.level())?;
+    context.out.ok();
+    Ok(())
+}
+
 pub fn config(context: &mut Context, args: Args) -> Result<(), Error> {
+    if let [verb, setting, flags] = args
+        && is(verb, "SET")
+    {
+        return config_set(context, setting, flags);
+    }
     if !is(args[0], "GET") || args.len() == 1 {
         return CONFIG.fall_back(args[0], &mut context.out);
     }
@@ -234,6 +256,7 @@ pub fn config(context: &mut Context, args: Args) -> Result<(), Error> {
         ("databases", if context.node.level() >= Level::DATABASES { "16" } else { "1" }),
         ("maxmemory", "0"),
         ("maxmemory-policy", "noeviction"),
+        ("notify-keyspace-events", if context.node.level() >= Level::DATABASES { "gxKE" } else { "" }),
         ("proto-max-bulk-len", &max_value_bytes),
         ("save", ""),
         ("slowlog-log-slower-than", &slow_us),

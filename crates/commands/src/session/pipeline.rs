@@ -63,6 +63,10 @@ pub(super) struct Pipeline {
 }
 
 impl Pipeline {
+    pub fn may_hear(&self, publication: &skein_data::Publication) -> bool {
+        self.subscriber.as_ref().is_none_or(|subscriber| subscriber.may_hear(publication))
+    }
+
     pub fn len(&self) -> usize {
         self.queue.len()
     }
@@ -141,7 +145,7 @@ impl Pipeline {
         match &mut work {
             Work::Reply(text) if self.queue.is_empty() => return output.tail().extend_from_slice(text),
             // No message may come between this change and its reply.
-            Work::Subscribe(change) if change.effect != Effect::Add => {
+            Work::Subscribe(change) if !change.adds() => {
                 assert!(self.queue.is_empty(), "it has waited for its turn");
                 change.remove_from(&mut self.subscriber, &mut self.watches);
                 if change.names.is_empty() {
@@ -240,8 +244,8 @@ impl Pipeline {
                     }
                 }
                 Work::Subscribe(change) => {
-                    if change.effect == Effect::Add {
-                        self.subscriber.get_or_insert_with(|| change.enter(node));
+                    if let Effect::Add(acl) = &change.effect {
+                        self.subscriber.get_or_insert_with(|| change.enter(node)).restrict(acl.as_ref());
                     }
                     return Some(self.start(node));
                 }
@@ -322,7 +326,7 @@ impl Pipeline {
                 self.started = (waiting > 0).then(|| Started::new(plan, waiting, node));
                 Request::Run(std::mem::take(&mut **plan).transaction.into())
             }
-            Work::Subscribe(change) if change.effect == Effect::Add => Request::Listen(change.slots()),
+            Work::Subscribe(change) if change.adds() => Request::Listen(change.slots()),
             Work::Subscribe(change) => Request::Count(change.slots()),
             _ => Request::FindLeaders,
         }
@@ -445,7 +449,7 @@ impl Pipeline {
         let Some(Work::Subscribe(change)) = self.queue.front_mut().map(|entry| &mut entry.work) else {
             panic!("this request is not for a subscription")
         };
-        if change.effect == Effect::Add {
+        if change.adds() {
             self.subscriber.iter().for_each(|all| all.add(change.kind, &change.names));
             change.effect = Effect::Confirm { has_added: true };
         } else {

@@ -24,7 +24,7 @@ impl Change {
 
     pub(super) fn remove_from(&self, subscriber: &mut Option<Subscriber>, watches: &mut Watches) {
         match self.effect {
-            Effect::Add | Effect::Confirm { .. } => {}
+            Effect::Add(_) | Effect::Confirm { .. } => {}
             Effect::Remove => subscriber.iter().for_each(|all| all.remove(self.kind, &self.names)),
             Effect::RemoveLast => *subscriber = None,
             Effect::Reset => (*subscriber, *watches) = Default::default(),
@@ -67,7 +67,7 @@ impl Session {
 
     /// Gives it a message of which it is a [receiver](crate::Search::receivers).
     pub fn deliver(&mut self, publication: &Publication, pattern: Option<&Blob>) {
-        if self.phase == Phase::Dropped {
+        if self.phase == Phase::Dropped || !self.pipeline.may_hear(publication) {
             return;
         }
         let protocol = self.interpreter.protocol();

@@ -43,9 +43,12 @@ impl Audience {
 
 impl<H: Host> Clients<H> {
     /// Takes what the replica has heard.
-    pub fn on_heard(&mut self, heard: Heard) {
+    pub fn on_heard(&mut self, mut heard: Heard) {
         let audience = &mut self.audience;
-        if let Heard::Messages(messages) = &heard {
+        if let Heard::Messages(messages) = &mut heard {
+            if messages.iter().any(|it| Publication::is_key_event(&it.channel, it.is_sharded)) {
+                *messages = messages.iter().cloned().flat_map(Publication::for_subscribers).collect();
+            }
             audience.heard_bytes += messages.iter().map(Publication::size_bytes).sum::<usize>();
         }
         audience.heard.push_back(heard);

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Publication, SlotRange, slot_of};
+use skein_data::{Publication, SlotRange};
 
 use crate::context::Context;
 use crate::{Bookmark, Index, Poll, Polled, TxnTable};
@@ -96,8 +96,7 @@ impl Backlog {
         };
         let (mut messages, mut bytes) = (Vec::new(), 0);
         for kept in self.blocks.range(self.blocks.partition_point(|kept| kept.index <= after)..) {
-            let wanted =
-                kept.messages.iter().filter(|message| range.slots().contains(&slot_of(&message.channel)));
+            let wanted = kept.messages.iter().filter(|message| range.slots().contains(&message.slot()));
             messages.extend(wanted.inspect(|message| bytes += message.size_bytes()).cloned());
             answer.gone = departures(range, &kept.flips);
             if bytes >= ANSWER_BYTES || !answer.gone.is_empty() {

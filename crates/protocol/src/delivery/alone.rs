@@ -64,7 +64,7 @@ impl Scheduler {
         env.cx.trace(|| Event::RanAhead(id, timestamp));
         env.cx.tracer.on_evaluated(id, Some(env.group.log().tail().index + 1), env.cx.monotonic_us);
         let token = part.has_token().then_some(date);
-        let published = part.publications(&decision.verdicts);
+        let published = env.cx.subscribers.publications(part, &decision.verdicts, &writes);
         let index = self.log_delivery((id, published), decision.clone(), true, (writes, cost), token, env);
         env.group.reserve(self.leader.clock_to_save(timestamp), &[]);
         (index, decision)

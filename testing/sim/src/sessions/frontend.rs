@@ -248,7 +248,7 @@ impl NodeInfo for Node {
     }
 
     fn authenticate(&self, user: &[u8], _: &[u8]) -> Option<Permissions> {
-        let [keys, read_keys, channels] = ["s:*", "f:*", "s:*"].map(|pattern| vec![pattern.into()].into());
+        let [keys, read_keys, channels] = ["s:*", "f:*", "__key*"].map(|pattern| vec![pattern.into()].into());
         let acl = Acl { keys, read_keys, channels, databases: [Database::ZERO].into_iter().collect() };
         Some(Permissions { role: Rights::Admin, acl: (user == b"shop").then(|| acl.into()) })
     }

@@ -48,6 +48,7 @@ mod idle_listeners;
 mod initialization;
 mod instants;
 mod job_queues;
+mod key_events;
 mod lagging_replicas;
 mod late_parts;
 mod late_writes;

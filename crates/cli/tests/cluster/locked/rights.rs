@@ -24,7 +24,7 @@ const COMMANDS: [(Users, &str); 5] = [
         USERS,
         "acl acl|dryrun acl|getuser acl|whoami async client client|getname client|id client|info client|list client|setinfo client|setname cluster cluster|info \
          cluster|keyslot cluster|myid cluster|myshare cluster|nodes cluster|shards cluster|slots command command|count command|docs \
-         command|getkeys command|info command|list config config|get discard echo info latency latency|latest multi ping pubsub \
+         command|getkeys command|info command|list config config|get config|set discard echo info latency latency|latest multi ping pubsub \
          pubsub|channels pubsub|numpat pubsub|numsub pubsub|shardchannels pubsub|shardnumsub readonly readwrite select slowlog \
          slowlog|get slowlog|len time witness",
     ),

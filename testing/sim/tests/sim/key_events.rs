@@ -1,0 +1,97 @@
+//! Keyspace events, through real frontends. The tags `b`, `c` and `a` lie on shards 0, 1 and 2.
+
+use skein_data::slot_of;
+use skein_protocol::MoveOrder;
+use skein_sim::sessions::{Connection, Sessions};
+
+use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
+
+struct Stage {
+    cluster: TestCluster,
+    sessions: Sessions,
+}
+
+impl Stage {
+    fn new() -> TestResult<Self> {
+        Ok(Self { cluster: TestCluster::with_delay(settings(3), 4_000)?, sessions: Sessions::locked() })
+    }
+
+    /// Also runs for long enough that whatever is due has been removed.
+    fn send(&mut self, user: &str, commands: &str) -> TestResult<Connection> {
+        let connection = self.sessions.connect(&self.cluster.world, node("s2c")?);
+        self.sessions.send(connection, &format!("AUTH {user} x ; {commands} ; ").replace(" ; ", "\r\n"));
+        self.sessions.run(&mut self.cluster.world, 3_000_000)?;
+        Ok(connection)
+    }
+
+    /// The channel and the text of each message, sorted.
+    fn expect(&self, subscriber: Connection, expected: &[&str]) -> TestResult {
+        let messages =
+            self.sessions.replies(subscriber).iter().filter(|reply| reply.text.contains("message "));
+        let mut heard = Vec::from_iter(messages.map(|reply| {
+            let words = Vec::from_iter(reply.text.rsplit(' '));
+            format!("{} {}", words[2], words[0])
+        }));
+        heard.sort();
+        ensure(heard == expected, heard)
+    }
+}
+
+#[test]
+fn a_subscriber_hears_of_each_shards_keys_once_through_a_failover_and_a_move() -> TestResult {
+    let mut stage = Stage::new()?;
+    let subscriber =
+        stage.send("admin", "SUBSCRIBE __keyevent@0__:expired __keyevent@0__:del __keyevent@3__:expired")?;
+    stage.send(
+        "admin",
+        "SET {a} 1 PX 9 ; SET {b} 1 PX 9 ; SET {c} 1 ; DEL {c} none ; SELECT 3 ; SET k 1 PX 9",
+    )?;
+    stage.send("admin", "SET {b}stays 1 ; SET {b}later 1 PX 7000")?;
+    stage.cluster.world.crash(node("s0a")?, 0);
+    stage.send("admin", "PING")?;
+    let (slot, leader) = (slot_of(b"b"), stage.cluster.world.leader(0).ok_or("no leader")?);
+    stage
+        .cluster
+        .world
+        .move_slots(leader, MoveOrder { first: slot, last: slot, to: 1, bytes_per_s: u64::MAX });
+    stage.send("admin", "PING")?;
+    stage.send("admin", "PING")?;
+    ensure(matches!(stage.cluster.world.move_results(), [Ok(_)]), "no move")?;
+    let expected = [
+        "__keyevent@0__:del {c}",
+        "__keyevent@0__:expired {a}",
+        "__keyevent@0__:expired {b}",
+        "__keyevent@0__:expired {b}later",
+        "__keyevent@3__:expired k",
+    ];
+    stage.expect(subscriber, &expected)
+}
+
+#[test]
+fn fields_that_end_are_announced_and_so_is_the_hash_that_they_empty() -> TestResult {
+    let mut stage = Stage::new()?;
+    let subscriber = stage.send("admin", "PSUBSCRIBE __keyspace@0__:*")?;
+    stage.send("admin", "HSETEX h PX 100 FIELDS 1 a 1 ; HSETEX h PX 4000 FIELDS 1 b 1")?;
+    stage.expect(subscriber, &["__keyspace@0__:h hexpired"])?;
+    stage.send("admin", "PING")?;
+    stage.expect(
+        subscriber,
+        &["__keyspace@0__:h del", "__keyspace@0__:h hexpired", "__keyspace@0__:h hexpired"],
+    )
+}
+
+#[test]
+fn nothing_is_logged_unless_somebody_asks_for_it() -> TestResult {
+    let mut stage = Stage::new()?;
+    let subscriber = stage.send("admin", "PSUBSCRIBE *")?;
+    stage.send("admin", "SUBSCRIBE __keyevent@0__:del ; UNSUBSCRIBE ; SET a 1 ; DEL a")?;
+    stage.expect(subscriber, &[])
+}
+
+#[test]
+fn a_restricted_user_hears_only_of_the_keys_that_it_may_read() -> TestResult {
+    let mut stage = Stage::new()?;
+    let subscriber = stage.send("shop", "PSUBSCRIBE __key*")?;
+    stage.send("admin", "MSET f:a 1 w:a 1 ; DEL f:a w:a ; SELECT 1 ; SET f:b 1 ; DEL f:b")?;
+    stage.expect(subscriber, &["__keyevent@0__:del f:a", "__keyspace@0__:f:a del"])
+}
