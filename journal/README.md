@@ -243,6 +243,8 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Counting the subscribers of all nodes](counting-subscribers.md)
 - [Reading RDB, and `RESTORE`](rdb-reader.md)
 - [Expiry](expiry.md)
+- [Lifetimes for a hash's fields](field-lifetimes.md)
+- [Keyspace events](keyspace-events.md)
 - [A shard's time without the wall clock](shard-time.md)
 - [A time that agrees with the order](dating.md)
 - [One moment for each answer](one-moment.md)

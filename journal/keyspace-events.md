@@ -1,0 +1,34 @@
+# Keyspace events
+
+Status: current.
+
+This continues [Pub/sub](channels.md).
+
+## The problem
+
+Spring's indexed sessions send `CONFIG SET notify-keyspace-events`, and then listen for `del` and `expired`. Holds need the same. A cluster in which nobody listens must pay nothing.
+
+## What turns them on
+
+| Option | Why, or why not |
+| --- | --- |
+| A setting of each node, as in Redis | Behind a load balancer, the setting and the subscription reach different nodes. A restart would lose it, and Spring sets it only once. |
+| A setting in every shard's log | It needs a new control, and a rule for shards that are added, restored or down. |
+| **Subscribing** | Chosen. Nodes already report their subscribers to every replica, so one more topic tells a leader that somebody listens. `CONFIG SET` only checks its flags. |
+
+The price is that a leader which has just restarted logs no events until the nodes have reported again, and no subscriber is told of that gap. Redis promises no more. The feed marks expiries for those who must miss none.
+
+## How they travel
+
+An event on its channel's shard would make every deletion a transaction of two shards, and one shard would get all. So the key's own leader logs it beside the delivery, and a subscription to such a channel listens to all slots, as a pattern does.
+One message is logged, and the subscriber's node makes both of Redis's from it. A restricted user gets only those about keys that it may read.
+
+## Which
+
+`del`, `expired` and `hexpired` follow from a part's writes and outputs. The others, such as `set` and `lpush`, are commands' names, which no shard knows. They are not sent, whatever the flags say.
+
+A transaction that deletes a key and writes it again sends nothing, and pipelined commands can share one. The old name of a `RENAME` gets `del`.
+
+## Checks
+
+Four directed simulations have three mutants. The seeds' subscribers ask for no events. Spring itself was not run.
