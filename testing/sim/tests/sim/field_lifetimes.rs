@@ -126,6 +126,19 @@ fn a_hash_in_which_a_field_ends_every_millisecond_is_still_served() -> TestResul
 }
 
 #[test]
+fn a_copy_has_the_fields_that_wait_for_their_crowd() -> TestResult {
+    let mut stage = Stage::at(Level::NEWEST)?;
+    let hold = |field| format!("HSETEX {{b}}h PX {} FIELDS 1 {field} 1 ; ", 100 + 15 * field);
+    stage.ask(&format!("MULTI ; HSET {{b}}h stays 1 ; {}EXEC", String::from_iter((0..40).map(hold))))?;
+    for _ in 0..40 {
+        let reply = stage.ask("MULTI ; HLEN {b}h ; COPY {b}h {b}c REPLACE ; HLEN {b}c ; EXEC")?;
+        let ends = Vec::from_iter(reply.rsplit(' '));
+        ensure(ends.len() > 3 && ends[0] == ends[2], "the copy has another size")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn no_field_gets_a_deadline_before_its_level() -> TestResult {
     let mut stage = Stage::at(Level::OLDEST)?;
     let reply = stage.ask("HSET {b}h f 1 ; HEXPIRE {b}h 9 FIELDS 1 f")?;
