@@ -5,8 +5,8 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use super::HashOp;
-use super::open::{ArrayBuilder, OpenCollection, Result};
+use super::hash::{HashOp, TIME_BYTES};
+use super::open::{OpenCollection, Result};
 use crate::executor::Executor;
 use crate::layout::{HashTimes, Scale, TimedHash};
 use crate::{Blob, Collection, Deadline, ExpiryOp, Key, Output, Record, StepError, Value, ValueType};
@@ -19,8 +19,6 @@ const CROWD_MS: i64 = 100;
 /// One step removes due fields up to this size, each counted with an allowance for its work.
 const REMOVED_BYTES: usize = 2 << 20;
 const REMOVAL_BYTES: usize = 1 << 10;
-
-const TIME_BYTES: usize = size_of::<i64>();
 
 /// These sort as the times do.
 fn time_bytes(time: i64) -> [u8; TIME_BYTES] {
@@ -54,74 +52,65 @@ impl Key {
     }
 }
 
-impl<'a> Executor<'a> {
-    /// Has `work` read or change the hash `old`, and writes what follows for its record.
-    pub(super) fn on_hash<T>(
-        &mut self,
-        key: &Key,
-        old: Option<&Record>,
-        work: impl FnOnce(&mut OpenHash<'_, 'a>) -> Result<T>,
-    ) -> Result<T> {
-        let (old_ms, own_ms) = (old.and_then(|old| old.deadline_ms), old.and_then(Record::own_deadline_ms));
-        let (header, scale, not_before) = match old.map(|old| &old.value) {
-            Some(Value::TimedHash(hash)) => {
-                (hash.collection.clone(), hash.scale(old_ms), hash.times.not_before)
-            }
-            Some(Value::Collection(header)) if header.value_type == ValueType::Hash => {
-                (Collection::clone(header), Scale::default(), i64::MIN)
-            }
-            Some(_) => return Err(StepError::WrongType),
-            None => (Collection::new(ValueType::Hash), Scale::default(), i64::MIN),
-        };
-        let hash = OpenCollection { executor: self, key, header, changed: false };
-        let mut open = OpenHash { hash, scale, not_before };
-        let done = work(&mut open);
-        if !open.hash.changed {
-            return done;
+/// Has `work` read or change the hash `old`, and writes what follows for its record.
+pub(super) fn on_hash<'a, T>(
+    executor: &mut Executor<'a>,
+    key: &Key,
+    old: Option<&Record>,
+    work: impl FnOnce(&mut OpenHash<'_, 'a>) -> Result<T>,
+) -> Result<T> {
+    let (old_ms, own_ms) = (old.and_then(|old| old.deadline_ms), old.and_then(Record::own_deadline_ms));
+    let (header, scale, not_before) = match old.map(|old| &old.value) {
+        Some(Value::TimedHash(hash)) => (hash.collection.clone(), hash.scale(old_ms), hash.times.not_before),
+        Some(Value::Collection(header)) if header.value_type == ValueType::Hash => {
+            (Collection::clone(header), Scale::default(), i64::MIN)
         }
-        // As for any collection, later steps must not see pages that are half changed.
-        let closed = done.and_then(|done| Ok((done, open.close(own_ms)?)));
-        let (done, new) = closed.inspect_err(|_| self.written.insert(key, None))?;
-        let new_ms = new.as_ref().and_then(|(_, deadline_ms)| *deadline_ms);
-        match new {
-            Some((value, _)) => self.overwrite(key, value, new_ms),
-            None => self.written.insert(key, None),
-        }
-        self.reschedule(key, old_ms, new_ms);
-        Ok(done)
+        Some(_) => return Err(StepError::WrongType),
+        None => (Collection::new(ValueType::Hash), Scale::default(), i64::MIN),
+    };
+    let hash = OpenCollection { executor, key, header, changed: false };
+    let mut open = OpenHash { hash, scale, not_before };
+    let done = work(&mut open);
+    if !open.hash.changed {
+        return done;
     }
-
-    #[inline(never)]
-    pub(crate) fn field_expiry_step(&mut self, key: &Key, name: &Blob, op: &ExpiryOp) -> Result<Output> {
-        let old = self.get(key)?;
-        self.on_hash(key, old.as_ref(), |open| open.expiry_step(name, op)).map(Output::Integer)
+    // As for any collection, later steps must not see pages that are half changed.
+    let closed = done.and_then(|done| Ok((done, open.close(own_ms)?)));
+    let (done, new) = closed.inspect_err(|_| executor.written.insert(key, None))?;
+    let new_ms = new.as_ref().and_then(|(_, deadline_ms)| *deadline_ms);
+    match new {
+        Some((value, _)) => executor.overwrite(key, value, new_ms),
+        None => executor.written.insert(key, None),
     }
+    executor.reschedule(key, old_ms, new_ms);
+    Ok(done)
+}
 
-    /// A field's deadline, as the steps so far have left it.
-    pub(crate) fn field_deadline_ms(&mut self, key: &Key, name: &Blob) -> Result<Option<u64>> {
-        let old = self.stored(key)?;
-        self.on_hash(key, old.as_ref(), |open| open.deadline_ms(name))
-    }
+#[inline(never)]
+pub(crate) fn field_expiry_step(
+    executor: &mut Executor,
+    key: &Key,
+    name: &Blob,
+    op: &ExpiryOp,
+) -> Result<Output> {
+    let old = executor.get(key)?;
+    on_hash(executor, key, old.as_ref(), |open| open.expiry_step(name, op)).map(Output::Integer)
+}
 
+/// A field's deadline, as the steps so far have left it.
+pub(crate) fn field_deadline_ms(executor: &mut Executor, key: &Key, name: &Blob) -> Result<Option<u64>> {
+    let old = executor.stored(key)?;
+    on_hash(executor, key, old.as_ref(), |open| open.deadline_ms(name))
+}
+
+impl Executor<'_> {
     /// Removes some due fields of a hash that goes on, and returns their names.
     pub(crate) fn expire_fields(&mut self, key: &Key, old: &Record) -> Result<Vec<Blob>> {
-        let names = self.on_hash(key, Some(old), |open| open.remove_due())?;
+        let names = on_hash(self, key, Some(old), |open| open.remove_due())?;
         // If more are due at the same time, the entry that has just been removed is needed again.
         let new_ms = self.stored(key)?.and_then(|record| record.deadline_ms);
         self.reschedule(key, None, new_ms);
         Ok(names)
-    }
-}
-
-impl OpenCollection<'_, '_> {
-    /// The names of a hash's fields that have deadlines.
-    pub fn timed_names(&mut self) -> Result<Output> {
-        let count = self.header.root.len() / 2;
-        let mut names = ArrayBuilder::for_len(count)?;
-        self.read_elements(0..count, false, |entry, _| {
-            names.push(Output::String(entry[1 + TIME_BYTES..].into()))
-        })?;
-        Ok(names.finish())
     }
 }
 

@@ -46,8 +46,13 @@ fn fields_lifetimes_get_the_replies_that_redis_gives() {
         } else {
             command.clone()
         };
+        let ours = run(&mut skein, &sent);
+        // Like Redis and unlike Valkey, it refuses a deadline that is thousands of years away.
+        if matches!(&ours, Reply::Error(error) if error.contains("invalid expire time")) {
+            continue;
+        }
         let [ours, theirs] =
-            [&mut skein, &mut redis].map(|server| essence(&command, run(server, &sent), dealer.began_s));
+            [ours, run(&mut redis, &sent)].map(|reply| essence(&command, reply, dealer.began_s));
         assert_eq!(ours, theirs, "{sent}, after {:#?}", &story[story.len().saturating_sub(40)..]);
         story.push(sent);
     }
