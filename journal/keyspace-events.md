@@ -31,4 +31,4 @@ A transaction that deletes a key and writes it again sends nothing, and pipeline
 
 ## Checks
 
-Four directed simulations have three mutants. The seeds' subscribers ask for no events. Spring itself was not run.
+Four directed simulations catch two mutants. A third survived and is not in the catalogue: no test shows that the check which keeps controls from announcing deletions is needed. The seeds' subscribers ask for no events. Spring itself was not run.
