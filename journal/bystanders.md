@@ -46,4 +46,16 @@ These are the transfers' p99 in ms, on 32 quiet cores, with values of 100 bytes,
 | Scans, reads and blocks of 5,000 together | 21, 22, 22 | 20, 24, 22 |
 | Nothing, just afterwards | 11, 16, 12 | 11, **96**, 13 |
 
-So that does not repeat the report, and nothing was changed for it. The one run at 96 ms was not traced.
+The one run at 96 ms was not traced. More bytes or more connections come nearer to the report. These are three runs of 4 s, with optimistic reads.
+
+| Beside | Values of 1,000 bytes, two connections each | Values of 100, four each |
+| --- | --- | --- |
+| Nothing | 11, 11, 12 | 12, 12, 11 |
+| Blocks of 1,000 `SET`s | 30, 22, 21 | 18, 17, 15 |
+| Blocks of 9,000 | Each got an error, presumably for its size | 36, 36, 32 |
+| Blocks of 2,000 `INCRBY`s on the transfers' own keys | 19, 18, 18 | 23, 22, 21 |
+| Scans, reads and blocks of 5,000 together | **69, 42, 41**, with seconds of up to 88 | 31, 30, 26 |
+
+**So the aim of twice the quiet p99 is missed, and nothing was changed for it.** I had guessed that locks on shared keys were the cause, but that row is among the mildest. The wait grows with the bytes in a block, and the
+median grows with it. That fits [the known cause](bugs/floods-delay-other-clients.md): a part is one entry, which small writes follow through the leader's loop, the links and the sync. It was not traced.
+The cure would then be to log a large part in pieces. Longer rests would make fewer writes meet one, but for the p99 that must be fewer than one in a hundred.

@@ -62,6 +62,7 @@ So where a message delay is longer than a sync, a client that writes and then re
 ## Tests
 
 `optimistic_reads` in the simulator has the directed tests, and `optimistic_reads.toml` the mutants. The exhaustive search has a read beside a write and a failover: 3.6 million states with one stall.
+The ordinary seeds are weak here, for their few keys are nearly always being written: 6,000 of them missed a leader that ignores writes since the watermark. A race with rare writes and held links finds that in its first seed.
 One seed in five, and the directed tests of logged reads, switch optimistic reads off, so that the log's path is still tried.
 
 ## Snapshots could build on this
