@@ -52,6 +52,9 @@ Nobody wrote during those reads. The gaps before are far smaller than in the fir
 
 So where a message delay is longer than a sync, a client that writes and then reads back waits longer than it did. The 8δ could be 6δ if the delegate tried again at the first failure. But then a read whose watermarks are all old takes three attempts.
 
+Load seed 32 now misses its bound: 98.1% of its bystanders are prompt, against 99.6% before. It has guarded transfers on 24 accounts, with processors near their limit, and its p99 before the fault is 491 ms against 196.
+That may be chance. But an optimistic read does not wait for a writer that has only been proposed, as a logged one did, so more guards may fail. It was not traced. The other seeds from 4 to 43 pass.
+
 ## What went wrong
 
 - **Failed attempts used up the deadline.** On links of 200 ms the log needs all of it, and reads were refused. The time of a failed attempt is now given back.
