@@ -1,6 +1,6 @@
 # Under total order, a crowd of scripts got everybody refused
 
-Status: fixed for crowds at hot keys. Other overloads under total order remain.
+Status: open. A crowd at a hot key is cured in the simulator, but the run that showed the bug still fails.
 
 ## How it showed
 
@@ -8,7 +8,7 @@ With the experimental `total-order` delivery, hot sales kept 3 × 5 nodes on 3 m
 
 ## Cause
 
-It was an overload, and the fault did not matter. Every attempt of several shards takes its turn with all others there, so the shards serve about 100 a second. A line keeps a crowd outside the shards, and deciders and loans let it in.
+It looks like an overload. Every attempt of several shards takes its turn with all others there, so the shards serve about 100 a second. A line keeps a crowd outside the shards, and deciders and loans let it in.
 In the simulator, 108 buyers of two legs had 290 of 537 orders refused, and so were 10 of 30 other writes. In line, none was.
 
 We had blamed loans, but that run made only 56. A sale with one hot shard did the same, also at level 3.
@@ -21,8 +21,8 @@ Under total order no shard decides a script. Those with a hot key and several sh
 
 `a_crowd_gets_nobody_refused_under_total_order` in `testing/sim/tests/sim/loans.rs`.
 
-The run on real processes was repeated once, on four cores of a machine whose load was 250. One of its two waits for healing still took over a minute, where both had before.
-Only 135 requests waited in line there, and plain ones were refused as often as scripts. So that load is too much for total order even without its crowds, or there is a second cause.
+The run on real processes was repeated twice, on four cores of a machine whose load was 150 to 250. Three of its four waits for healing still took over a minute. It was not tried on a quiet machine.
+Only 135 requests waited in line in the first, and plain ones were refused as often as scripts. So that load is too much for total order even without its crowds, or there is a second cause.
 
 ## Cost
 
