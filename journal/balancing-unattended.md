@@ -22,7 +22,10 @@ Status: current.
 
 ## Figures
 
-One run each, on a machine whose load average was 50 to 180, so the rates say little.
+On a quiet 32-core machine, sixteen trains on one shard of four were flooded for 30 s, beside one healer. The last of twelve moves ended after 30, 23 and 21 s, so the first of three runs only just met the goal of 30 s.
+The rate went from about 69,000, 79,000 and 67,000 a second to 186,000, 205,000 and 216,000.
+
+The others are one run each, on a machine whose load average was 50 to 180, so the rates say little.
 
 - **Sixteen trains on one shard of four, flooded, with two healers.** Both made the same plan after 11 s. One gave up after the other's first move. The twelve moves ended 26 s after the flood began, with four trains on each shard. The rate went from 21,000–48,000 a second to 61,000–81,000.
 - **700 MiB written at 12 MiB a second into a shard with disks of 600 MiB.** Nothing was refused, and two plans moved 70% of its slots. Without the healer, writes were refused from 472 MiB on.

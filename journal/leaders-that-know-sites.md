@@ -71,3 +71,19 @@ The cost: a node has one set of timers, so one that works with a far leader is a
 
 A wrong guess: I took a cluster without a preference to have its leaders spread. On the quiet machine most first elections went to a, and none to c, with or without this change. So those runs say nothing of the timers, and the script now spreads the leaders itself.
 The timers' own gain is from one run each on a busy machine, with leaders at a, b, c, a, b and a: 43 unanswered bookings on hot counters before, and none after, at a p99 of 350 ms.
+
+Three more runs had the tours, and four clusters at once on the quiet machine. Every booking was answered, and all audits were clean.
+
+| p99 | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| Leaders at a, 2,000 a second (six runs) | 46.2 to 50.9 ms | 48.8 to 52.5 ms |
+| Leaders spread, 2,000 a second | 145 to 147 ms | 148 to 149 ms |
+| Leaders spread, hot counters | 219 to 221 ms | 224 to 230 ms |
+
+Those runs had four elections in all, each among five replicas, whose causes I did not look up. On a machine with a load average of 280, the same spread clusters had 7 to 11 elections in three of four runs, and left up to 3,790 bookings unanswered. Their audits were clean too.
+
+## What is left
+
+- A follower cannot complain of its own leader. So if one link is cut and no other shard needs that leader, the nodes behind the cut refuse their own shard for as long as that lasts.
+- A site that has failed four times in a row, each within 30 s of a return, waits over 10 s.
+- No test covers an added shard's taking over the oldest one's choice, or two `skein lead` commands at once.
