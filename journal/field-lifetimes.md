@@ -42,7 +42,7 @@ An expiry's edits have a member number that no batch has. Release 0.3.0 reads th
 
 ## Checks
 
-A property test holds the steps against a map. Another compares random commands with Valkey 9.1, and is skipped with an older `redis-server`, as in CI. Its one run ended at a deadline beyond 2^46 ms, which Valkey takes and Skein refuses. It now leaves those out.
+A property test holds the steps against a map. Another compares random commands with Valkey 9.1, and is skipped with an older `redis-server`, as in CI. One run of 4,000 agreed. It leaves out the commands that Skein refuses for their time, since Valkey takes deadlines beyond 2^46 ms.
 Seven directed simulations catch five mutants. A sixth survived and is not in the catalogue: **no test notices if a deadline that a script has given a field and then read is not pinned.**
 **The seeds' workloads give no field a lifetime,** since the reference model's time stands still and it knows only whole keys to expire.
 
