@@ -33,4 +33,5 @@ It costs up to 48 MB of rows, and their index, that may never be read.
 
 A cache of under 43 MiB takes none, which is a `memory` of about 350 MiB. The first version had no such limit. It passed the store's own tests, and 71 of the 73 simulated ones that I ran. The other two damage a table and
 expect a read to meet that, and got the right value from the cache. So did a test of the benchmark, which expects reads of tables. The limit leaves those tests as they were.
-**It also keeps the simulator from this path,** since its nodes have 1 MiB at most. Two unit tests cover it. The rules by which a cached row follows writes and flushes are unchanged.
+Half of the random storage seeds give most of their nodes 512 MiB, and so take this path, as does a quarter of the store's test against its model. The first 3,200 seeds pass.
+With the edit of `WrittenRowStaysAsFirstCached` made by hand, seed 2 and a directed test fail.

@@ -130,9 +130,10 @@ fn limits(seed: u64, rng: &mut Rng) -> Limits {
 pub(super) fn conditions(tick_us: u64, rng: &mut Rng) -> Conditions {
     let slow_kinds =
         (0..rng.pick(&[0, 0, 1, 1, 2, 3])).map(|_| (rng.pick(&MESSAGE_KINDS), rng.pick(&[20, 50])));
-    Conditions {
+    let conditions = Conditions {
         slow_kinds: slow_kinds.collect(),
         slow_links_seed: rng.any(),
+        has_large_caches: false,
         delay_us: tick_us / 2,
         jitter_us: rng.pick(&[0, tick_us, tick_us, tick_us]),
         disk_us: rng.pick(&[0, tick_us / 4, tick_us]),
@@ -153,7 +154,9 @@ pub(super) fn conditions(tick_us: u64, rng: &mut Rng) -> Conditions {
         are_clients_impatient: rng.percent(25),
         lateness_us: rng.percent(50).then_some(0),
         machine: Default::default(),
-    }
+    };
+    // This draws nothing, so that older seeds play as before in half of the cases.
+    Conditions { has_large_caches: conditions.slow_links_seed % 2 == 1, ..conditions }
 }
 
 /// At the slowest, a turn that answers one message takes a quarter of a tick.

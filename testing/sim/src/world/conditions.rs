@@ -46,6 +46,8 @@ pub struct Conditions {
     pub(crate) slow_kinds: Vec<(&'static str, u64)>,
     /// Decides which links those are.
     pub(crate) slow_links_seed: u64,
+    /// Most real stores have so much memory that their row caches take rows as they are written.
+    pub(crate) has_large_caches: bool,
 }
 
 impl Conditions {
@@ -72,6 +74,11 @@ impl Conditions {
     /// The same, with stores that keep nothing in memory. A fetch takes as long as [a leg of a walk](super::World::delay_walks).
     pub fn with_cold_stores(self) -> Self {
         Self { miss_percent: 100, ..self }
+    }
+
+    /// The same, with row caches that take rows as they are written.
+    pub fn with_large_caches(self) -> Self {
+        Self { has_large_caches: true, ..self }
     }
 
     /// The same, with scripts whose first runs find nothing in their node's store, and so guess that their keys are absent.

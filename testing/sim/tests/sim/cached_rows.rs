@@ -1,6 +1,7 @@
 //! The store's row cache is asked first, so it must follow every write. These tests run the real log and store.
 
 use skein_data::{Answer, Output};
+use skein_sim::world::Conditions;
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
@@ -49,4 +50,20 @@ fn a_cached_row_follows_a_write() -> TestResult {
 #[test]
 fn a_cached_row_does_not_outlast_a_flush() -> TestResult {
     expect_after("flush", &Output::Nil)
+}
+
+#[test]
+fn a_row_that_was_cached_as_it_was_written_follows_later_writes() -> TestResult {
+    let changes = [("set a0 new", Output::String("new".into())), ("flush", Output::Nil)];
+    (0..4).flat_map(|seed| changes.iter().map(move |it| (seed, it))).try_for_each(
+        |(seed, (change, expected))| {
+            let conditions = Conditions::exact(MS).with_large_caches();
+            let mut cluster = TestCluster::with_storage_under(settings(1), conditions, seed)?;
+            for request in ["set a0 old", change].into_iter().chain(["set b0 other"; 6]) {
+                run_and_save(&mut cluster, request)?;
+            }
+            let found = run_and_save(&mut cluster, "get a0")?;
+            ensure(found == [expected.clone()], found)
+        },
+    )
 }

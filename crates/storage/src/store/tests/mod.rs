@@ -227,7 +227,7 @@ proptest! {
 
     #[test]
     fn the_store_is_a_map_that_restarts_at_its_last_checkpoint(
-        memory_bytes in prop::sample::select(vec![0, 256 << 10, 64 << 20]),
+        memory_bytes in prop::sample::select(vec![0, 256 << 10, 64 << 20, 512 << 20]),
         steps in prop::collection::vec(step(), 0..150),
     ) {
         let (mut rig, mut other) = (Rig::new(memory_bytes), Rig::new(memory_bytes));

@@ -65,6 +65,8 @@ impl World {
         // With little memory a store has no shared filters, so its runs are compacted soonest. 200 bytes hold a few tables' own.
         let (memory_bytes, uncached) =
             (self.rng.pick(&[0, 200, 1 << 20]), self.rng.pick(&[0.0, 0.0, 0.3, 1.0]));
+        let memory_bytes =
+            if self.conditions.has_large_caches && memory_bytes > 0 { 512 << 20 } else { memory_bytes };
         let files = self.volume(node).files.clone();
         files.set_latency(latency_us);
         files.set_fault_rates(FaultRates { uncached, ..files.fault_rates() });
