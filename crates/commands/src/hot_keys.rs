@@ -56,6 +56,7 @@ pub struct HotKeys {
     /// How many requests have taken turns.
     turns: AtomicU64,
     /// Contended scripts wait in line, and no shard decides them. Set it under total order: they would hold up all other requests there.
+    /// Elsewhere a decider is far quicker. See `journal/hot-sales.md`.
     pub prefers_lines: bool,
     pub(crate) heat: Heat,
     pub(crate) batch_lines: BatchLines,

@@ -50,6 +50,8 @@ pub struct Args {
     /// Only show the spares and whether each is ready, and fail if one is not
     #[arg(long, requires = "spares")]
     check: bool,
+    // This tripled the rate of sixteen hot trains that shared a shard, within 30 s. It is off since a move pauses its slots and
+    // overrides an operator's placement. Turn it on where load shifts faster than an operator can come. See `journal/balancing-unattended.md`.
     /// Move slots off a shard that stays at 1.5 times the mean load, or that is about to fill 75% of its disks
     #[arg(long)]
     balance: bool,
