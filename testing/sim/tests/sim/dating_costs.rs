@@ -123,8 +123,18 @@ fn read_over_long_links(extra_us: impl Fn(NodeId, NodeId) -> u64) -> TestResult<
     Ok(read_ttls(90_000)?.min(read_ttls(90_500)?))
 }
 
+/// The longer of the times with and without optimistic reads.
 fn time_read(steps: &str, lifetime_ms: u64, extra_us: impl Fn(NodeId, NodeId) -> u64) -> TestResult<u64> {
-    let mut cluster = TestCluster::new(logging_reads(2))?;
+    let time = |settings| time_read_in(TestCluster::new(settings)?, steps, lifetime_ms, &extra_us);
+    Ok(time(settings(2))?.max(time(logging_reads(2))?))
+}
+
+fn time_read_in(
+    mut cluster: TestCluster,
+    steps: &str,
+    lifetime_ms: u64,
+    extra_us: impl Fn(NodeId, NodeId) -> u64,
+) -> TestResult<u64> {
     cluster.call("s0a", &format!("set seat0 ann for {lifetime_ms}, set seat1 ann for {lifetime_ms}"))?;
     let nodes: Vec<_> = cluster.world.nodes().collect();
     for (&from, &to) in nodes.iter().flat_map(|from| nodes.iter().map(move |to| (from, to))) {

@@ -22,7 +22,10 @@ fn admin_commands_and_failed_logins_are_logged_with_user_and_address() {
         "CONFIG SET requirepass redis-secret",
     ] {
         // A script that is refused on a busy machine may not have come to its flush.
-        eventually("no refusal", || !matches!(client.call(command).unwrap(), Reply::Error(it) if it.starts_with("REFUSED")));
+        eventually(
+            "no refusal",
+            || !matches!(client.call(command).unwrap(), Reply::Error(it) if it.starts_with("REFUSED")),
+        );
     }
     let wrong = format!("Authorization: Basic {}\r\n", BASE64_STANDARD.encode("monitor:web-secret"));
     for (line, user, more) in [
