@@ -581,3 +581,22 @@ A model that wrote none of these changes read them.
 | `shards_that_are_not_used_get_no_connection` judges the first quick request (451b0b40) | As strict. It picks that request by its time, and never by its result. |
 | Scripts that miss a change of fare run in turn (a204fe84) | Stricter by its control. The other tests assert that a finding fails the report. |
 | The hung server's replacement runs alone, and tries its command five times (552bbc95) | **Looser** about the command, which was refused once in 36 runs for an untraced reason. Every write must still be answered. |
+
+## Tests that changed from 2872b213 to 8767c3ea
+
+A model that wrote none of them reviewed these changes. It only read them.
+
+| Looser, by that review | Since then |
+| --- | --- |
+| Twelve commands on fields were exempt from `every_command_has_a_saved_answer` | Their answers are pinned |
+| The bounds on distant `TTL`s and `PTTL`s ran only with [optimistic reads](optimistic-reads.md) off | They run both ways, and hold |
+| So did `a_stall_lengthens_no_deadline`, one test of slow links, and twelve of full disks | They stay so. The first and the twelve were run once with the default: eleven passed, and the other two expect a refusal where the read now succeeds without the log |
+| `followers_at_another_site_carry_nothing` changes leaders after it moves the followers | Open. A follower that becomes distant within a term still counts as near, and is shunned only for its lag |
+| The `conflict` transcript allows a node's first read six delays, not four | It is [a cost of optimistic reads](optimistic-reads.md#what-it-costs) |
+| The priced script in the test of turns runs at level 3 | A new test covers level 4 |
+| The simulated fleet's riders resend what a former leader has not answered | Its figures under faults cannot be compared with earlier ones |
+
+It found the rest as strict. That includes the audit that workers now share, the benchmark's limit of 16 runs at once, and the four mutants that moved from seeds to directed tests.
+
+Two later changes are unreviewed. `a_history_that_outgrows_memory_shows_in_the_report` failed at a load of 150, since it counted keys in tables while they were still being flushed. It now waits for that, and then makes the same assertions of a second run.
+The audit trail's test resends a refused command.

@@ -21,8 +21,7 @@ const KEYS: &str = "SET s text EX 100; SET n 5; HSET h f 1; RPUSH l 1 2; SADD e 
     XADD x 1-1 f v; XADD x 2-1 f v; XGROUP CREATE x g 0; XREADGROUP GROUP g c COUNT 1 STREAMS x >; SCRIPT LOAD return(7)";
 
 /// These steer a block, or cannot be in one that has a token.
-const NEVER_SAVED: &str = "hexpire hexpireat hexpiretime hgetdel hgetex hpersist hpexpire hpexpireat hpexpiretime hpttl hsetex httl \
-    acl multi exec discard watch once outcome async witness reset quit auth hello client info slowlog \
+const NEVER_SAVED: &str = "acl multi exec discard watch once outcome async witness reset quit auth hello client info slowlog \
     latency time config command cluster readonly readwrite script pubsub subscribe psubscribe ssubscribe unsubscribe \
     punsubscribe sunsubscribe keys randomkey scan dbsize";
 
