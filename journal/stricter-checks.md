@@ -598,5 +598,6 @@ A model that wrote none of them reviewed these changes. It only read them.
 
 It found the rest as strict. That includes the audit that workers now share, the benchmark's limit of 16 runs at once, and the four mutants that moved from seeds to directed tests.
 
-Two later changes are unreviewed. `a_history_that_outgrows_memory_shows_in_the_report` failed at a load of 150, since it counted keys in tables while they were still being flushed. It now waits for that, and then makes the same assertions of a second run.
-The audit trail's test resends a refused command.
+Three later changes are unreviewed. `a_history_that_outgrows_memory_shows_in_the_report` failed at a load of 150, since it counted keys in tables while they were still being flushed. It now waits for that, and then makes the same assertions of a second run.
+The audit trail's test resends a refused command. And the tests of moves now read the slots from a status that every running node has answered. One of them once took the founding slots for the present ones,
+presumably since no node answered within a second, for the host was then taking 45% of the machine.

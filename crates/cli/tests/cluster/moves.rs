@@ -17,8 +17,11 @@ impl Cluster {
         succeeds(&mut skein(self.local.dir(), &format!("move --slots {slots} --to {to}")));
     }
 
+    /// If no node answers in time, as in a stall of the machine, a status has the slots with which the cluster was founded.
     pub fn slots(&self) -> Vec<Vec<[u16; 2]>> {
-        self.local.status().unwrap().shards.iter().map(|shard| shard.slots.clone()).collect()
+        let status =
+            self.wait_until(|status| status.nodes().all(|node| !node.is_silent || node.pid.is_none()));
+        status.shards.iter().map(|shard| shard.slots.clone()).collect()
     }
 }
 
