@@ -4,7 +4,9 @@ Status: current.
 
 **Problem.** 160,000 bookings a second held for 60 s in one run of three, at 111 to 118 µs. The aim was 200,000, which seemed to need 95 µs or less.
 
-All figures are from 32 virtual EPYC cores that include the generator, with 1 ms links and a release build, on 2872b213 and the changes named. Waits are in ms. Every audit was clean. Each run was made once, unless it says otherwise.
+**200,000 is missed,** in three runs of three, although a booking now takes 93 to 95 µs there. 160,000 held in [three runs of three](#the-final-runs), of which one had a kill and one a pause.
+
+All figures are from 32 virtual EPYC cores that include the generator, with 1 ms links and a release build, on 2872b213 and the changes named, but for the final runs. Waits are in ms. Every audit was clean. Each run was made once, unless it says otherwise.
 
 ## Where the CPU goes
 
@@ -75,6 +77,29 @@ Of the old tunings I tried only the link thread, above. It gains nothing at 10 s
 | Rounds of 3 or 4 ms at 195,000 | 6 to 8 µs more, and the queues grew. At 185,000, rounds of 4 ms had cost 4.7 µs for 2 ms less at the median. |
 | Turns of 1.5 ms | 6.8 µs less, and 4 ms more |
 | 12 shards, whose nodes outnumber the cores and so have no witnesses | 108 µs and a median of 32, with joined pages |
+
+## The final runs
+
+One machine ran 0.3.0 (39fd952c) and d414b59f in turn, three times. The latter's profile was recorded there by `scripts/train-profile`, so it is not the committed one. The machine had also touched 42 GB of memory beforehand.
+Each is `scripts/measure` on 8 × 3. A cell lists the rounds in order. The host withheld 70, 64 and 319 s of processor time from the new build's rounds of 220 s, and 9, 0 and 5 from the old one's of 22 s.
+
+| Build | Offered | Committed | Median | Cross-shard p99 | CPU, µs | Held |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 120,000 for 12 s | 115,118 | 20.3, 17.4, 19.7 | 44.7, 30.4, 37.3 | 164, 169, 163 | always |
+| d414b59f | 120,000 for 12 s | 115,118 | 20.7, 17.1, 17.2 | 41.3, 29.9, 31.0 | 112, 102, 103 | always |
+| | 160,000 for 60 s | 153,697 | 21.8 | 44.9 | 101 | yes |
+| | The same with a killed leader | 153,697 | 21.0 | 43.4 | 95 | yes |
+| | The same with a paused one | 153,697 | 22.0 | 48.5 | 102 | yes |
+| | 200,000 for 60 s | 186,499; 190,380; 185,815 | 28.4, 31.5, 44.7 | no answer, 747, no answer | 95, 94, 93 | **never** |
+| | 128,000 for 12 s, as a script | 122,792 | 15.6 | 32.2 | 120 | yes |
+| | 128,000 for 12 s, stock clients | | | | | **no** |
+
+- After the kill the bystanders' p99 was 29 and the affected's 108. After the pause they were 30 and 151, and after the resumption 35 and 41.
+- **At 120,000 nothing was gained:** [4cd2d9ab](figures-at-level-4.md) took 103 to 112 in runs of 10 s, on another machine. I did not find out why. At 160,000 it had taken 111 to 118.
+- The stock clients had over 90% of their bookings late. That run then broke down for want of open files, and has no audit. An earlier one at 120,000 had a median of 36 and a p99 of 230.
+- One client's `SET` took 5.22, 4.88 and 4.97 ms at the median, against 5.15, 4.87 and 4.98 in 0.3.0. Its `GET` took 4.60, 4.52 and 4.52, against 4.63, 4.50 and 4.50.
+- `scripts/bytes-written --shards 2 --rate 50000 --duration 12s` gave 2,667 bytes a booking, once. 0.3.0 gave 2,525 to 2,536, but on another machine with a busy host, whose larger batches need less padding. So growth of 5% is not ruled out.
+- The only other run of 60 s at 200,000 with all three changes was on 10 × 3, with 4.3 cores withheld. It committed 178,000. Sixty shards and the other databases were not measured.
 
 ## What is left
 
