@@ -20,7 +20,7 @@ impl Cluster {
     /// If no node answers in time, as in a stall of the machine, a status has the slots with which the cluster was founded.
     pub fn slots(&self) -> Vec<Vec<[u16; 2]>> {
         let status =
-            self.wait_until(|status| status.nodes().all(|node| !node.is_silent || node.pid.is_none()));
+            self.wait_until(|status| status.nodes().all(|node| node.status.is_some() || node.pid.is_none()));
         status.shards.iter().map(|shard| shard.slots.clone()).collect()
     }
 }
