@@ -76,7 +76,8 @@ def real_processes() -> list[Step]:
     upgrade = check("check-previous", '--duration 40s --upgrade --previous "$SKEIN_PREVIOUS"')
     return [
         real("tests", f"{TEST} --no-fail-fast", weight=3),
-        real("stock-clients", f"scripts/stock-clients --skein {SKEIN} --port 14400"),
+        # The lint installs packages in a folder of these scripts.
+        real("stock-clients", f"scripts/stock-clients --skein {SKEIN} --port 14400", "lint"),
         real("known-bugs", f"testing/known-bugs/run --skein {SKEIN} --port 15000"),
         real("rolling-previous", with_previous(f"{TEST} --test cluster rolling::"), "build-previous"),
         real("load-balancer", f"scripts/load-balancer --skein {SKEIN} --port 14200 --basic --untimed"),
