@@ -10,7 +10,7 @@ use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, RemoteCluster, Spec};
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, SKEIN, fails_saying, skein, succeeds};
+use crate::harness::{Cluster, SKEIN, eventually, fails_saying, skein, succeeds};
 
 /// Runs the bench, which must find the cluster clean and leave it whole, and returns its JSON.
 fn bench(cluster: &Cluster, options: &str) -> Value {
@@ -63,7 +63,10 @@ fn a_history_that_outgrows_memory_shows_in_the_report() {
             &format!("--duration 2s --seed 1 --history {size} --history-shards busiest --cache 50MB"),
         )
     };
-    let (empty, full) = (run("0"), run("200MB"));
+    let (empty, _) = (run("0"), run("200MB"));
+    // The report counts the keys in tables, and on a slow machine the load is still being flushed.
+    eventually("the history in tables", || cluster.metric("s1a", "skein_store_keys", |_| true) > 1_400_000);
+    let full = run("200MB");
     assert_eq!(empty["setup"]["history_bytes"], 0);
     assert_eq!(full["setup"]["cache_bytes"], 50_000_000);
     assert!((200_000_000..200_100_000).contains(&full["setup"]["history_bytes"].as_u64().unwrap()));
