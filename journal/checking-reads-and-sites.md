@@ -75,3 +75,13 @@ No other model has reviewed these changes.
 ## Not tried
 
 Whatever came after d6f2851c, which includes keyspace events and the merged form of the fields' lifetimes. Also the audit log beyond two lines, `skein-grow`, witnesses, total order, forced recoveries, full disks, S3, more than 12 shards, and restricted users during an upgrade or at a hot key. Huge pages may not have come into use. Rights and the fields' lifetimes are not in the record.
+
+## The check after the last changes
+
+It ran on a release build with all the code of 854128f6, beside CI, while the host took up to half of the machine. **It ended with BROKEN,** and was not repeated. Of twelve rounds with 54,206 requests, nine held, as did both scripts.
+
+| Round | What it said | A model's reading of the record |
+| --- | --- | --- |
+| Flushes, seed 906843 | No order explains a `KEYS` that found nothing | It went to the cluster port of an added shard, where `KEYS` [covers only that shard](../docs/commands.md#cluster-mode-clients). The recorder means to keep `KEYS` off those ports, and the other 17 were. The record was not checked again without it |
+| Everything, seed 906837: 2 × 5 with moves and resizing | The feed's replay has a key that the export lacks | **Untraced.** The key has a TTL. The replay ignores deadlines, so the key may have expired before its deletion reached the feed. A deletion that the feed has lost would look the same |
+| Upgrade, seed 906838 | Two searches for an order ran out of time | Undecided |

@@ -89,3 +89,4 @@ The simulations now also wait until `cargo test` has ended. Idle priority orders
 - The client's tests against fake clusters still race a real clock.
 - Three mutants need 6,700 to 9,100 seeds, on one thread each. They should get directed tests.
 - A new version number renames every crate's artifacts, so it rebuilds everything from nothing. Change it when nobody else is building.
+- When the host takes 40% of the machine, a run takes over 40 minutes. Four tests that open each release's folders in turn then keep `cargo test` going for minutes on an idle machine, and the simulations wait for them.
