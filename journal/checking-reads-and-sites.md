@@ -83,5 +83,5 @@ It ran on a release build with all the code of 854128f6, beside CI, while the ho
 | Round | What it said | A model's reading of the record |
 | --- | --- | --- |
 | Flushes, seed 906843 | No order explains a `KEYS` that found nothing | It went to the cluster port of an added shard, where `KEYS` [covers only that shard](../docs/commands.md#cluster-mode-clients). The recorder means to keep `KEYS` off those ports, and the other 17 were. The record was not checked again without it |
-| Everything, seed 906837: 2 × 5 with moves and resizing | The feed's replay has a key that the export lacks | **Untraced.** The key has a TTL. The replay ignores deadlines, so the key may have expired before its deletion reached the feed. A deletion that the feed has lost would look the same |
+| Everything, seed 906837: 2 × 5 with moves and resizing | The feed's replay has a key that the export lacks | Its TTL ended about 125 s into the round. The feed was stopped at the last write, at 121 s, and the export was taken between 124 and 131. The replay ignores deadlines, so the recorder seems to be wrong |
 | Upgrade, seed 906838 | Two searches for an order ran out of time | Undecided |
