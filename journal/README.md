@@ -220,6 +220,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 
 ## Commands and clients
 
+- [Corner cases that the manual leaves out](corner-cases.md)
 - [RESP as the door](resp-as-the-door.md)
 - [Parsing requests: a crate, or our own](resp-parser.md)
 - [Pipelined commands](pipelined-commands.md)
@@ -277,7 +278,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [The seeds that still failed, and other known stalls](known-stalls.md)
 - [Taking the planted bugs out of the rules](mutants.md)
 - [CI in under twenty minutes, and quicker builds](quicker-ci.md)
-- [What earlier releases added and fixed](earlier-releases.md)
+- [What each release added and fixed](earlier-releases.md)
 - [Overload in the simulator](simulated-load.md)
 - [Frontends in the simulator](simulated-sessions.md)
 - [Testing scripts](testing-scripts.md)

@@ -79,3 +79,27 @@ Both were tried only at a small size. With 100 MB of history and 360,000 tokens,
   no count of cached pages. That is harsher than the kernel's own choice, so a memory cgroup is the better tool where one can be had. With a bound of 100 MB and 400 MB of history, 70 MB were cached at most, and about 30 during the sale.
 - **A slow volume.**
 - **Tokens that expire during the sale.** A token is kept for an hour after its outcome, so a client cannot age one. `--tokens` loads their number, with shorter saved replies than a booking's.
+
+## Using it
+
+These details were in [the manual](../docs/benchmark.md#a-full-store), and hold for 0.4.0.
+
+- **The size** counts names and values, over all shards together. They share it equally, or with `--history-shards busiest` one holds it all. `--seed` decides which.
+- **Later runs load only what is missing,** also after an interruption. Give them the same `--history`, and run one at a time.
+- **Keys are named as in an application,** with the run's name at the end. Without `--history` it comes first, so the store cannot tell seats from wallets. To compare with an empty store, give `--history 0` and the same `--riders`.
+- **Riders are cold.** Each run has fresh accounts, which were loaded four runs earlier, or beneath the history. By default a shard has one rider for each 50 kB of a full shard's history.
+- **`--tokens 1h`** adds the tokens that an hour at the rate would have left. They are all new, so none expires during the sale. Later runs reuse them while they are kept.
+- **`--fault follower-reboot`, `shard-reboot` and `rolling-reboot`** restart nodes without their page cache and their seals. They need Linux, as `--cache` does.
+- **The audit** also reads back about 2,000 past bookings of each shard.
+- **[`skein-grow`](../testing/grow/src/main.rs)** writes a history several times faster, into stopped nodes.
+
+`--archive` adds 4 KiB blobs instead, which are too few to slow a lookup.
+
+Every report has the p99 of each minute, and a line for each store of the busiest shard. The JSON has all nodes under `stores`.
+
+| Figure | Meaning | In `/metrics` |
+| --- | --- | --- |
+| Read calls a booking | Reads of tables, cached or not, for each committed booking with a key on that shard. Compactions' reads count too. | `skein_store_read_calls_total` |
+| Keys | Rows in tables, with the former versions that no compaction has dropped yet | `skein_store_keys` |
+| Runs | Sorted runs of those rows. A lookup asks each that shares no filter. | `skein_store_runs`, `skein_store_unfiltered_runs` |
+| Index on disk | Hash indexes that are not in memory. Finding a key there costs one more read call. | `skein_store_index_on_disk_bytes` |

@@ -1,8 +1,56 @@
-# What earlier releases added and fixed
+# What each release added and fixed
 
 Status: a record. [The changelog](../CHANGELOG.md) keeps each release's upgrade steps.
 
+## 0.4.0
+
+### New
+
+- `skein heal --balance` [relieves a hot or filling shard](../docs/operations.md#growing-and-shrinking) unattended.
+- Nodes [log admin commands and failed logins](../docs/security.md#the-audit-trail). `skein init` says when `rollback_tolerance = 0` is right.
+- [A hash's fields can expire](../docs/commands.md#expiry) (level 4), and imports keep their deadlines. The feed marks expiries, and [keyspace events](../docs/commands.md#pubsub) announce them.
+- [A user can be kept to some keys, channels and databases](../docs/security.md#sharing-a-cluster) (level 4), and `skein status` shows each user's load.
+- **[Three sites](../docs/sites.md):** `skein lead` and `--lead-zones` place leaders, or drain a host's leadership (level 4). Timers follow the distances between zones, and `skein up --sites` rehearses their loss.
+- A read of several shards, such as an `MGET`, [writes nothing to the log](../docs/multicast.md#reads) unless its keys are hot (level 4). It is two to three times as fast.
+- `REQUIRE … ELSE name` [names a decline](../docs/commands.md#else-name), and `OUTCOME … WITHREPLY` gives the reply that a token has saved (level 4).
+- A sale on a popular train [stays fast](../docs/scripts.md#making-it-fast) even if it reads its wallet. At level 4 it stays fast even if it writes its seat to another shard or to a shared outbox, takes a fare that depends on the seat, or has a second popular leg. So do `LMOVE` and `BLMOVE` across shards.
+- Blocks with scripts and tokens [share a connection's rounds](../docs/scripts.md#making-it-fast), and so do scripts and other commands (level 4). One connection that pipelines its sales makes about 4,000 a second on 1 ms links, where it made 135.
+- On databases 1 to 15, a request without a token [waits through an outage](../docs/commands.md#waiting-through-faults), and is not refused.
+- **[Databases 1 to 15](../docs/commands.md#databases),** each on one shard, with `MOVE` and `COPY … DB` (level 4). Backups, exports and the feed keep them. So does `skein import`, which has the new option `--into-db`. The Rust client has `with_database`.
+- Where each node has its own host, a busy leader's followers [carry some of its packets](carriers.md) (level 4). Followers then connect to other shards' followers, and a shard that fails can leave [a few more keys locked](../docs/promises.md#5-unavailable-means-delay-or-refusal).
+- Over 100 shards on one machine take 30% less CPU at a light load. A paused leader among them is replaced 45 ms later.
+- A cluster that keeps its machine busy [batches more](pacing-by-load.md), for a sixth less CPU and 3 ms more at the median. Nodes no longer pause once a minute. Busy ones use [huge pages](huge-pages.md), and about 250 MB more.
+- Replicas [apply](cheaper-appliers.md) transactions that only test, set and add with a third less CPU, except while the feed or a backup follows.
+- A store of many small rows reads far less for a lookup or a `SCAN`, keeps to its `memory`, and resumes its scrub after a restart. Tables grow by about 1%.
+- `skein bench --history` and `--cache` measure [a full store](../docs/benchmark.md#a-full-store). Nodes export their stores' read calls, keys and runs.
+- `skein bench --waits` writes how long each phase of each booking took, and `--rest` pauses between the loading and the sale.
+
+### Fixed
+
+- `add-shard --count` could overwrite another operator's addition, removal or eviction, and so make two shards of one number. During the upgrade it needs one leader that runs this release.
+- A write without a token could overwrite a much later one after an outage, if another of its shards had a fast clock. It could also land late after a pause of its whole shard.
+- The feed and `restore --until` could put a key's creation before a script whose `KEYS` had not found it.
+- With many slot ranges, `SCAN`, `KEYS`, `DBSIZE`, `move` and `remove-shard` were up to 60 times slower than with few (level 4).
+- `PUBLISH` and `PUBSUB` count the subscribers of all nodes, so socket.io's `fetchSockets` finds all clients. Scripts and blocks with tokens can call `PUBSUB` (level 4).
+- A script on a hot key no longer waits in line because it ends with a write to another shard, such as `RPUSH`. That made it up to 18 times slower.
+- A page of `SCAN` that passes from one shard to the next no longer exceeds 8,000 keys.
+- A script can pass `-0`, or a whole number of 10^17 or more, where a command needs an integer.
+- `skein replace --now --force` lets a live server answer its clients first, if its shard has a leader.
+- The railway example raises its declines, so `OUTCOME` says `ABORTED` for them.
+- A feed or a backup could take in half of a transaction if a shard went back to its folders from before level 3.
+- A healthy cluster no longer refuses the end of a [long pipeline](../docs/commands.md#bulk-loads), as from `redis-cli --pipe` or BullMQ's `addBulk`. `bulk-load` is an ordinary name for a client.
+- A pipelined blocking command is no longer refused before its timeout when another shard fails.
+- A [pipeline's round](../docs/commands.md#pipelines) across shards takes five message delays and one sync, not nine and three. A long pipeline of scripts no longer locks healthy keys when a shard fails. A round's keys do stay locked if their shard changes leaders at that very moment.
+- After a restore, `OUTCOME` said `ABORTED` for lost bookings, and their resends booked anew. A following backup now says when it is behind, and why.
+- A listing that a store had cut short could restore an old backup. Backups to S3 failed on narrow links, and on buckets with Object Lock.
+- A feed or a backup missed writes and showed halves of transactions if a shard was rolled back to before it gave slots to an empty one. It now ends before those. For that it waits up to 5 s for a shard without slots that is down.
+- `skein import --scan` dropped jobs that `XNACK` had released, and files and `RESTORE` could refuse them.
+- A name with a final dot passed for another host. A node stopped if `posix_fadvise` failed.
+- After a planned change of leader, blocked clients, subscribers and writes that waited behind a script no longer pause until their node asks again.
+
 ## 0.3.0
+
+A pipeline's round across shards took nine message delays and three syncs, not three and one. A block of several shards that gave a TTL of under about 12 minutes took one more delay. 0.4.0 undid most of the first, and all of the second.
 
 ### Fixed
 
