@@ -31,11 +31,13 @@ struct Hunter<'a> {
 }
 
 pub fn hunt_all(tests: &Tests, mutants: &[(&String, &Mutant)]) -> Result<()> {
-    let jobs = Vec::from_iter(
+    let mut jobs = Vec::from_iter(
         mutants
             .iter()
             .flat_map(|&(name, mutant)| mutant.caught_by.iter().map(move |check| (name, mutant, check))),
     );
+    // A hunt through seeds can take minutes on its one thread, so none should begin late.
+    jobs.sort_by_key(|job| *job.2 != Check::Seeds);
     let hunter = Hunter { tests, controls: jobs.iter().map(|job| (job.2, OnceLock::new())).collect() };
     let (queue, failures) = (Mutex::new(jobs.iter()), Mutex::new(Vec::new()));
     let next = || queue.lock().expect("no thread panics").next();

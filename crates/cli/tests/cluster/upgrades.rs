@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use skein_client::feed::Source;
@@ -44,13 +45,13 @@ fn a_flush_that_was_acknowledged_just_before_the_kill_takes_effect() {
 
 #[test]
 fn a_cluster_that_was_killed_under_load_can_gain_and_lose_a_shard() {
-    for archive in archives("killed").unwrap() {
-        let mut upgraded = Upgraded::open(&archive, 0);
+    with_each_release("killed", |archive| {
+        let mut upgraded = Upgraded::open(archive, 0);
         upgraded.cluster.resize("add-shard");
         upgraded.cluster.resize("remove-shard 1");
         restart_all(&upgraded.cluster);
         upgraded.check();
-    }
+    });
 }
 
 #[test]
@@ -78,9 +79,9 @@ fn tables_get_their_parity_without_any_write() {
 
 #[test]
 fn each_backup_is_restored_whole_and_the_export_imported() {
-    for archive in archives("backed-up").unwrap() {
+    with_each_release("backed-up", |archive| {
         let dir = tempfile::tempdir().unwrap();
-        let expected = unpack(&archive, dir.path()).unwrap();
+        let expected = unpack(archive, dir.path()).unwrap();
         let [full, incremental, (_, followed)] = &expected.moments[..] else { panic!("{archive:?}") };
         for (moment_ms, keys) in [full, incremental] {
             check_copy(&restore(dir.path(), &format!("restore --until {moment_ms}")), keys);
@@ -91,13 +92,13 @@ fn each_backup_is_restored_whole_and_the_export_imported() {
         let imported = Cluster::start(1);
         succeeds(skein(imported.local.dir(), "import").arg(dir.path().join(EXPORT)));
         check_copy(&imported, followed);
-    }
+    });
 }
 
 #[test]
 fn a_feed_and_a_backup_go_on_from_where_the_release_left_them() {
-    for archive in archives("backed-up").unwrap() {
-        let Upgraded { cluster, expected, .. } = Upgraded::open(&archive, 20 * YEAR_S);
+    with_each_release("backed-up", |archive| {
+        let Upgraded { cluster, expected, .. } = Upgraded::open(archive, 20 * YEAR_S);
         let first_edit = tokio::runtime::Runtime::new().unwrap().block_on(async {
             let source = Source::at([&cluster.node("s0a").http], None).await.unwrap();
             let mut reader = source.read(expected.cursor.parse().unwrap());
@@ -113,21 +114,21 @@ fn a_feed_and_a_backup_go_on_from_where_the_release_left_them() {
         let said = succeeds(skein(dir, "backup").arg("--to").arg(dir.join(BACKUPS)));
         assert!(!said.contains("cannot be incremental"), "{said}");
         check_copy(&restore(dir, "restore"), &expected.keys);
-    }
+    });
 }
 
 /// The second shard goes back to its folders from before the upgrade, and serves before it has met any other shard.
 #[test]
 fn a_feed_shows_no_half_of_a_transaction_after_a_rollback_to_the_folders_of_the_release() {
-    for archive in archives("backed-up").unwrap() {
-        let Upgraded { cluster, expected, .. } = Upgraded::open(&archive, 0);
+    with_each_release("backed-up", |archive| {
+        let Upgraded { cluster, expected, .. } = Upgraded::open(archive, 0);
         let [seat, wallet] = [0, 1].map(|shard| cluster.key(shard, "torn"));
         assert_eq!(cluster.ask("s0a", &[format!("MSET {seat} 1 {wallet} 1")]), ok());
         // This waits until the first shard has committed its part.
         assert_eq!(cluster.ask("s0a", &[format!("SET {seat} 2")]), ok());
         cluster.local.stop().unwrap();
         let copies = tempfile::tempdir_in(cluster.local.dir()).unwrap();
-        unpack(&archive, copies.path()).unwrap();
+        unpack(archive, copies.path()).unwrap();
         for id in ["s1a", "s1b", "s1c"] {
             fs::remove_dir_all(cluster.local.data_dir(id)).unwrap();
             fs::rename(copies.path().join(id), cluster.local.data_dir(id)).unwrap();
@@ -153,7 +154,19 @@ fn a_feed_shows_no_half_of_a_transaction_after_a_rollback_to_the_folders_of_the_
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let error = runtime.block_on(async { tokio::time::timeout(TIMEOUT, feed).await }).unwrap();
         assert!(error.contains("rolled back"), "{error}");
-    }
+    });
+}
+
+/// Runs `test` on every release's archive of that name, side by side, since each mostly waits for its nodes.
+fn with_each_release(name: &str, test: impl Fn(&Path) + Sync) {
+    let archives = archives(name).unwrap();
+    assert!(!archives.is_empty());
+    thread::scope(|scope| {
+        for archive in &archives {
+            let named = thread::Builder::new().name(archive.display().to_string());
+            named.spawn_scoped(scope, || test(archive)).unwrap();
+        }
+    });
 }
 
 /// A new cluster, which `words` have filled from the backups in `dir`.
@@ -188,10 +201,8 @@ fn check_token(cluster: &Cluster, Answered { token, commands, reply }: &Answered
 }
 
 fn upgrade(name: &str, clock_offset_s: i64) {
-    let archives = archives(name).unwrap();
-    assert!(!archives.is_empty());
-    for archive in archives {
-        let mut upgraded = Upgraded::open(&archive, clock_offset_s);
+    with_each_release(name, |archive| {
+        let mut upgraded = Upgraded::open(archive, clock_offset_s);
         upgraded.check();
         let cluster = &upgraded.cluster;
         let level = cluster.local.config().founding_level.max(skein_data::Level::OLDEST);
@@ -214,7 +225,7 @@ fn upgrade(name: &str, clock_offset_s: i64) {
             // Its peers would have hidden that, by filling it again.
             assert!(!cluster.log(id).contains("quarantine"), "{id} could not read its folder");
         }
-    }
+    });
 }
 
 struct Upgraded {
