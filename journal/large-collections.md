@@ -1,6 +1,6 @@
 # Commands over large collections
 
-Status: intersections and differences are cured. Removing or renaming at any size has a design, and is not built.
+Status: current. Intersections and differences are cured. Removing or renaming at any size has a design, and is not built.
 
 ## A guess that fetched a whole set
 

@@ -1,6 +1,6 @@
 # What is the least wait that these machines allow?
 
-Status: built. [Its runs on 180 servers](where-the-time-goes.md) are recorded beside those of Skein.
+Status: current. [Its runs on 180 servers](where-the-time-goes.md) are recorded beside those of Skein.
 
 Skein misses the main job's bound on 180 servers, but how much of the wait is Skein's? The machines are noisy, and change from hour to hour. A throwaway relay in C had a cross-shard p99 of 38 to 46 ms in one hour,
 and [71 in another](carrying-packets.md), with no database behind it. So a figure from many machines means little without the floor of that same hour. [`skein-relay`](../testing/relay) measures that floor.

@@ -1,6 +1,6 @@
 # A warm standby at a second site
 
-Status: a design. None of it is built, and all times are goals.
+Status: proposed. None of it is built, and all times are goals.
 
 **Problem.** With two sites the only way back is a restore. A model's trial restored 625 MB in 12 s, which makes 11 hours for 2 TB. Stretching the cluster over both and forcing a recovery lost 951 bookings, and left 2,080 half applied.
 
