@@ -88,6 +88,25 @@ pub struct EventReport {
     pub shortfalls: Vec<String>,
 }
 
+/// The times that some events cover. For the start of each, in order, it has the latest end of those that have begun by then.
+pub(super) struct Cover(Vec<Range<Micros>>);
+
+impl Cover {
+    pub fn of<'a>(events_in_order: impl IntoIterator<Item = &'a Event>) -> Self {
+        let spans = events_in_order.into_iter().scan(0, |until_us, event| {
+            *until_us = event.until_us.max(*until_us);
+            Some(event.at_us..*until_us)
+        });
+        Self(spans.collect())
+    }
+
+    /// Whether the booking was in flight at any of them, or due under one.
+    pub fn has(&self, row: &Row) -> bool {
+        let begun = &self.0[..self.0.partition_point(|span| span.start <= row.last.ended_us)];
+        begun.last().is_some_and(|span| row.last.booking.due_us < span.end)
+    }
+}
+
 impl Event {
     pub fn is_fault(&self) -> bool {
         self.criterion != Criterion::Handover
@@ -119,16 +138,12 @@ impl Event {
         Self::new(self.what, self.shard, stall.start, self.criterion)
     }
 
-    pub(super) fn covers(&self, row: &Row) -> bool {
-        row.last.booking.due_us < self.until_us && row.last.ended_us >= self.at_us
-    }
-
     fn affects(&self, row: &Row) -> bool {
         self.shard.is_none_or(|shard| row.touches(shard))
     }
 
     fn longest_stall(&self, bookings: Bookings, during: Range<Micros>) -> Range<Micros> {
-        let commits = bookings.ended(during.clone()).rows().filter(Row::booked);
+        let commits = bookings.ended(during.clone()).rows().filter(|row| row.booked());
         let mut moments: Vec<_> =
             commits.filter(|row| self.affects(row)).map(|row| row.last.ended_us).collect();
         moments.extend([during.start, during.end]);
@@ -144,9 +159,7 @@ impl Event {
         let commits = bookings.ended(during.clone()).count(|row| row.booked());
         let mut sent_after = bookings.rows().filter(|row| row.booked() && row.last.read_us >= self.surely_us);
         let first_commit_us = sent_after.find(|row| self.affects(row)).map(|row| row.last.ended_us);
-        let covered: Vec<_> =
-            bookings.by_end.iter().filter(|(_, last)| last.booking.due_us < self.until_us).copied().collect();
-        let bookings = Bookings { by_end: &covered, ..bookings };
+        let bookings = bookings.due_before(self.until_us);
         let refused = bookings.rows().filter(|row| {
             row.last.end == End::Refused && (self.at_us..self.until_us).contains(&row.last.booking.due_us)
         });

@@ -11,11 +11,13 @@ mod waits;
 use std::ops::Range;
 
 use serde::Serialize;
+use skein_data::ShardId;
 
 use crate::clock::Micros;
 use crate::record::{Attempt, End, Findings, Record};
 use crate::workload::{BOUND, Railway};
 use crate::{Fault, Style, Traffic};
+use event::Cover;
 pub use event::EventReport;
 pub(crate) use event::{Criterion, Event};
 pub(crate) use observed::Observed;
@@ -110,70 +112,86 @@ pub struct Report {
 #[derive(Clone, Copy)]
 struct Bookings<'a> {
     railway: &'a Railway,
-    /// Each one's train and last attempt, in the order of their ends, so that an event need look only at its own.
-    by_end: &'a [(u32, Attempt)],
+    /// In the order of their ends, so that an event need look only at its own.
+    by_end: &'a [Row],
+    /// Those that were due from then on are left out.
+    due_before_us: Micros,
+    /// No booking ended longer after it was due.
+    longest_us: Micros,
 }
 
 /// One booking, by its last attempt.
-#[derive(Clone, Copy)]
-struct Row<'a> {
-    railway: &'a Railway,
-    train: usize,
-    last: &'a Attempt,
+struct Row {
+    /// Those on which it has a key, with repeats. A large cluster has several events a second, and each asks every booking near it.
+    shards: [ShardId; 5],
+    last: Attempt,
 }
 
 impl<'a> Bookings<'a> {
-    fn rows(self) -> impl Iterator<Item = Row<'a>> {
-        self.by_end.iter().map(move |(train, last)| Row {
-            railway: self.railway,
-            train: *train as usize,
-            last,
-        })
+    fn new(railway: &'a Railway, by_end: &'a [Row]) -> Self {
+        let longest_us = by_end.iter().map(|row| row.last.ended_us.saturating_sub(row.last.booking.due_us));
+        Self { railway, by_end, due_before_us: Micros::MAX, longest_us: longest_us.max().unwrap_or(0) }
+    }
+
+    fn rows(self) -> impl Iterator<Item = &'a Row> {
+        self.by_end.iter().filter(move |row| row.last.booking.due_us < self.due_before_us)
     }
 
     /// Those that ended at `from_us` or later.
     fn since(self, from_us: Micros) -> Self {
         Self {
-            by_end: &self.by_end[self.by_end.partition_point(|(_, last)| last.ended_us < from_us)..],
+            by_end: &self.by_end[self.by_end.partition_point(|row| row.last.ended_us < from_us)..],
             ..self
         }
     }
 
     /// Those that ended within `during`.
     fn ended(self, during: Range<Micros>) -> Self {
-        let Self { by_end, railway } = self.since(during.start);
-        Self { by_end: &by_end[..by_end.partition_point(|(_, last)| last.ended_us < during.end)], railway }
+        let by_end = self.since(during.start).by_end;
+        Self { by_end: &by_end[..by_end.partition_point(|row| row.last.ended_us < during.end)], ..self }
+    }
+
+    fn due_before(self, due_before_us: Micros) -> Self {
+        let last_end_us = due_before_us.saturating_add(self.longest_us);
+        let by_end = &self.by_end[..self.by_end.partition_point(|row| row.last.ended_us <= last_end_us)];
+        Self { by_end, due_before_us, ..self }
     }
 
     fn count(self, wanted: impl Fn(&Row) -> bool) -> u64 {
-        self.rows().filter(wanted).count() as u64
+        self.rows().filter(|row| wanted(row)).count() as u64
     }
 
     fn waits(self, wanted: impl Fn(&Row) -> bool) -> Waits {
-        Waits::of(self.rows().filter(wanted).map(|row| row.last.wait_us()))
+        Waits::of(self.rows().filter(|row| wanted(row)).map(|row| row.last.wait_us()))
     }
 }
 
-impl Row<'_> {
+impl Row {
+    fn new(railway: &Railway, train: usize, last: &Attempt) -> Self {
+        let mut shards = [railway.trains[train].shard; 5];
+        railway.shards_touched(train, &last.booking).enumerate().for_each(|(at, shard)| shards[at] = shard);
+        Self { shards, last: *last }
+    }
+
     fn booked(&self) -> bool {
         self.last.end == End::Booked
     }
 
-    fn touches(&self, shard: u16) -> bool {
-        self.railway.shards_touched(self.train, &self.last.booking).any(|touched| touched == shard)
+    fn touches(&self, shard: ShardId) -> bool {
+        self.shards.contains(&shard)
     }
 
     fn crosses_shards(&self) -> bool {
-        let home = self.railway.trains[self.train].shard;
-        self.railway.shards_touched(self.train, &self.last.booking).any(|touched| touched != home)
+        self.shards != [self.shards[0]; 5]
     }
 }
 
 impl Report {
     pub(crate) fn new(railway: &Railway, record: &Record, observed: Observed, findings: Findings) -> Self {
-        let mut by_end: Vec<_> = record.last_attempts().map(|(train, last)| (train as u32, *last)).collect();
-        by_end.sort_unstable_by_key(|(_, last)| last.ended_us);
-        let (plan, bookings) = (&railway.plan, Bookings { railway, by_end: &by_end });
+        let mut by_end: Vec<_> =
+            record.last_attempts().map(|(train, last)| Row::new(railway, train, last)).collect();
+        by_end.sort_unstable_by_key(|row| row.last.ended_us);
+        let (plan, bookings) = (&railway.plan, Bookings::new(railway, &by_end));
         let (stores, busiest_shard) = (stores::of(bookings, &observed), railway.busiest_shard());
         let busiest = stores.iter().filter(|store| store.shard == busiest_shard);
         let mut events: Vec<_> = observed.events.into_iter().map(|event| event.pinned(bookings)).collect();
@@ -242,7 +260,8 @@ impl Report {
     /// are judged by both.
     fn find_shortfalls(&self, bookings: Bookings, events: &[Event]) -> Vec<String> {
         let faults: Vec<_> = events.iter().filter(|event| event.is_fault()).collect();
-        let is_outside_faults = |row: &Row| !faults.iter().any(|event| event.covers(row));
+        let (under_faults, under_any) = (Cover::of(faults.iter().copied()), Cover::of(events));
+        let is_outside_faults = |row: &Row| !under_faults.has(row);
         let (all, crossing, when) = match faults[..] {
             [] => (self.waits, self.cross_shard_waits, ""),
             _ => (
@@ -252,7 +271,7 @@ impl Report {
             ),
         };
         // Quick bookings after handovers must not make up for slow ones at other times.
-        let still = |row: &Row| !events.iter().any(|event| event.covers(row));
+        let still = |row: &Row| !under_any.has(row);
         let apart = (faults.len() < events.len()).then(|| {
             let crossing = bookings.waits(|row| still(row) && row.crosses_shards());
             [

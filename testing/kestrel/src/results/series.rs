@@ -34,7 +34,7 @@ pub struct Bucket {
 /// The waits of the `wanted` bookings that were due in each minute.
 pub(super) fn minutes(bookings: Bookings, wanted: impl Fn(&Row) -> bool) -> Vec<Waits> {
     let mut waits_us = vec![Vec::new(); bookings.railway.plan.duration_us().div_ceil(MINUTE) as usize];
-    for row in bookings.rows().filter(wanted) {
+    for row in bookings.rows().filter(|row| wanted(row)) {
         waits_us[(row.last.booking.due_us / MINUTE) as usize].push(row.last.wait_us());
     }
     waits_us.into_iter().map(Waits::of).collect()

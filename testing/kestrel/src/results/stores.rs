@@ -26,7 +26,7 @@ pub(super) fn of(bookings: Bookings, observed: &Observed) -> Vec<StoreReport> {
     let mut booked = vec![0_u64; bookings.railway.shards().into()];
     let mut touched = Vec::new();
     for row in bookings.rows().filter(|row| row.booked()) {
-        touched.extend(row.railway.shards_touched(row.train, &row.last.booking));
+        touched.extend(row.shards);
         touched.sort_unstable();
         touched.dedup();
         touched.drain(..).for_each(|shard| booked[usize::from(shard)] += 1);

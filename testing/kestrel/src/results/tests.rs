@@ -102,3 +102,30 @@ fn quick_bookings_after_a_handover_do_not_make_up_for_slow_ones_at_other_times()
         assert_eq!(falling_short(Criterion::Handover, &waits), [format!("{whose} between handovers")]);
     }
 }
+
+/// The shortcuts that keep a report quick, against the definition. Some bookings outlast many events, and some events outlast later ones.
+#[test]
+fn an_event_covers_the_bookings_that_were_in_flight_at_it_or_due_before_its_end() {
+    let railway = Railway::new(Plan::new(200, Duration::from_secs(20)), 4, 0).unwrap();
+    let mut random = fastrand::Rng::with_seed(1);
+    let rows = Arrivals::new(&railway, 0..railway.trains.len()).map(|(train, booking)| {
+        let (due_us, wait_us) = (booking.due_us, random.u32(..3 * SECOND) >> random.u32(..12));
+        let (began_us, read_us, ended_us) = (due_us, due_us, due_us + wait_us);
+        let last = Attempt { booking, round: 0, fare: 20, began_us, read_us, ended_us, end: End::Booked };
+        Row::new(&railway, train, &last)
+    });
+    let mut rows = Vec::from_iter(rows);
+    rows.sort_by_key(|row| row.last.ended_us);
+    let events = Vec::from_iter((0..20).map(|second| Event {
+        until_us: second * SECOND + (random.u32(..4 * SECOND) >> random.u32(..6)),
+        ..Event::new("it".into(), Some(SHARD), second * SECOND, Criterion::Handover)
+    }));
+    let covers = |event: &Event, row: &Row| {
+        row.last.booking.due_us < event.until_us && row.last.ended_us >= event.at_us
+    };
+    let (bookings, cover) = (Bookings::new(&railway, &rows), Cover::of(&events));
+    assert!(rows.iter().all(|row| cover.has(row) == events.iter().any(|event| covers(event, row))));
+    for event in &events {
+        assert_eq!(event.report(bookings, &[]).everyone.count, bookings.count(|row| covers(event, row)));
+    }
+}

@@ -28,9 +28,12 @@ impl Waits {
     pub(crate) fn of(waits_us: impl IntoIterator<Item = Micros>) -> Self {
         let mut waits_us: Vec<_> = waits_us.into_iter().collect();
         let count = waits_us.len();
-        let quantile = |per_mille: usize| match count {
-            0 => 0.0,
-            _ => ms(*waits_us.select_nth_unstable((count * per_mille).div_ceil(1_000) - 1).1),
+        // Each is sought among those that the one before it left above.
+        let mut below = 0;
+        let quantile = |per_mille: usize| {
+            let Some(rank) = (count * per_mille).div_ceil(1_000).checked_sub(1) else { return 0.0 };
+            let from = std::mem::replace(&mut below, rank);
+            ms(*waits_us[from..].select_nth_unstable(rank - from).1)
         };
         let [p50_ms, p99_ms, p999_ms, max_ms] = [500, 990, 999, 1_000].map(quantile);
         Self { count: count as u64, p50_ms, p99_ms, p999_ms, max_ms }
