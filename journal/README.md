@@ -179,6 +179,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [The target's size: 180 servers, and 2 TB](full-scale.md)
 - [Where does a booking's time go on 180 servers?](where-the-time-goes.md)
 - [The main job on 2 TB of real rows](two-terabytes.md)
+- [The target again, on chosen machines](the-target-again.md)
 - [More data than memory](more-data-than-memory.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [Two hours with restarts](soak.md)

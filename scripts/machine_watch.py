@@ -151,10 +151,11 @@ class Threads:
                     os.setpriority(os.PRIO_PROCESS, int(task.rpartition("/")[2]), value)
 
 
-def stolen_ms(data: pathlib.Path, seconds: int) -> int:
-    """How much the host took in each of the last `seconds` that were recorded in `data`, on average."""
+def stolen_per_mille(data: pathlib.Path, seconds: int) -> int:
+    """What the host took in the last `seconds` that were recorded in `data`, by the time used. It takes little from an idle machine."""
     lines = [json.loads(line) for line in (data / "watch.log").read_text().splitlines() if line.endswith("}}")][-seconds:]
-    return sum(line["used"]["stolen_ms"] for line in lines) // max(1, len(lines))
+    stolen_ms, user_ms, kernel_ms = (sum(line["used"][f"{name}_ms"] for line in lines) for name in ["stolen", "user", "kernel"])
+    return 1000 * stolen_ms // max(1, user_ms + kernel_ms)
 
 
 def flip(data: pathlib.Path, at_s: float, threads: Threads) -> None:
