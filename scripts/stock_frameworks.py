@@ -1,5 +1,5 @@
-"""Checks of job queues, socket.io and Redisson's lock, all unmodified, through the death of a leader. The queues that use
-database 1 also go through an outage of its shard. `stock-clients` runs them.
+"""Checks of job queues, socket.io, Redisson's lock and Spring's sessions, all unmodified, through the death of a leader. The
+queues that use database 1 also go through an outage of its shard. `stock-clients` runs them.
 
 The programs in frameworks/ run for ever, and print a line for each thing that happens. Those of the queues take the queue's name:
 
@@ -184,6 +184,23 @@ def has_one_holder_through_the_death_of_the_leader(cluster: Any, _: str) -> None
     expect("two holders at once", [pair for pair in itertools.pairwise(holds) if pair[1][0] < pair[0][1]][:3], [])
 
 
+def tells_of_ended_sessions_through_the_death_of_the_leader(cluster: Any, _: str) -> None:
+    with Stage(cluster, "spring:session:expirations") as stage:
+        program = stage.start(["java", "-cp", "target/dependency/*", "Sessions.java"], stage.survivors[0])
+
+        def ended() -> list[tuple[int, ...]]:
+            return program.said("deleted") + program.said("expired")
+
+        stage.wait(lambda: len(program.said("made")) < 2 * PROGRESS)
+        before = set(program.said("made"))
+        stage.wait(lambda: before - set(ended()))
+        stage.outlive_the_leader(lambda: (len(program.said(what)) for what in ["made", "deleted", "expired"]))
+    expect("sessions that their index lacked", program.said("lost"), [])
+    expect("sessions that ended twice", len(ended()) - len(set(ended())), 0)
+    odd = [{number % 2 for (number,) in program.said(what)} for what in ["deleted", "expired"]]
+    expect("how even and odd sessions ended", odd, [{0}, {1}])
+
+
 def tests_of(queue: Queue) -> list[Callable[[Any, str], None]]:
     return [runs_every_job_through_the_death_of_the_leader, *[loses_no_job_in_an_outage] * bool(queue.database)]
 
@@ -193,4 +210,5 @@ FRAMEWORKS: dict[str, tuple[str | Path, list[Callable[[Any, str], None]]]] = {
     **{name: (queue.runtime, tests_of(queue)) for name, queue in QUEUES.items()},
     "socket.io": ("node", [broadcasts_through_the_death_of_the_leader]),
     "redisson": ("java", [has_one_holder_through_the_death_of_the_leader]),
+    "spring-session": ("java", [tells_of_ended_sessions_through_the_death_of_the_leader]),
 }

@@ -1,4 +1,4 @@
-<!-- Only fetches Redisson: mvn -q dependency:copy-dependencies -->
+<!-- Only fetches Redisson and Spring Session: mvn -q dependency:copy-dependencies -->
 <project>
   <modelVersion>4.0.0</modelVersion>
   <groupId>skein</groupId>
@@ -9,6 +9,26 @@
       <groupId>org.redisson</groupId>
       <artifactId>redisson</artifactId>
       <version>4.8.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.springframework.session</groupId>
+      <artifactId>spring-session-data-redis</artifactId>
+      <version>4.0.0</version>
+    </dependency>
+    <dependency>
+      <groupId>io.lettuce</groupId>
+      <artifactId>lettuce-core</artifactId>
+      <version>6.8.1.RELEASE</version>
+    </dependency>
+    <dependency>
+      <groupId>org.springframework</groupId>
+      <artifactId>spring-web</artifactId>
+      <version>7.0.1</version>
+    </dependency>
+    <dependency>
+      <groupId>jakarta.servlet</groupId>
+      <artifactId>jakarta.servlet-api</artifactId>
+      <version>6.1.0</version>
     </dependency>
   </dependencies>
 </project>
