@@ -19,12 +19,21 @@ pub struct Redis {
 impl Redis {
     /// `None` if it is not installed. In a cluster, its bus has the next port.
     pub fn start_with(options: &[&str]) -> Option<Self> {
+        Self::start_program("redis-server", options)
+    }
+
+    /// The same for Valkey 9, which has commands that Debian's Redis lacks.
+    pub fn start_valkey(options: &[&str]) -> Option<Self> {
+        Self::start_program("valkey-server", options)
+    }
+
+    fn start_program(program: &str, options: &[&str]) -> Option<Self> {
         let (ports, folder) = (Ports::reserve(1).unwrap(), TempDir::new().unwrap());
-        let mut command = Command::new("redis-server");
+        let mut command = Command::new(program);
         command.args(["--bind", "127.0.0.1", "--save", "", "--port", &ports.first().to_string()]);
         command.args(["--repl-diskless-sync-delay", "0", "--cluster-port", &(ports.first() + 1).to_string()]);
         let Ok(process) = command.args(options).current_dir(&folder).stdout(Stdio::null()).spawn() else {
-            assert!(std::env::var_os("CI").is_none(), "redis-server is not installed");
+            assert!(std::env::var_os("CI").is_none(), "{program} is not installed");
             return None;
         };
         let address = format!("127.0.0.1:{}", ports.first()).parse().unwrap();

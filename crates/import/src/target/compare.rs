@@ -108,14 +108,19 @@ impl Comparer<'_> {
         let (mut matched, mut whole_pieces) = (0, 0);
         for (place, number) in entry.piece_order().into_iter().enumerate() {
             let piece = self.spool.piece(entry, number)?;
-            let mut count = self.count_matches(entry, &piece, matched as i64).await?;
+            let (mut count, ended) = self.count_matches(entry, &piece, matched as i64).await?;
             if let Some(groups) = &groups {
                 count += groups.count_matches(&piece).await?;
             }
             matched += count as u64;
-            whole_pieces += usize::from(count == piece.len() && place == whole_pieces);
+            whole_pieces += usize::from(count + ended == piece.len() && place == whole_pieces);
             if count < piece.len() && entry.is_ordered() {
                 break;
+            } else if entry.value_type() == ValueType::Hash && whole_pieces > place {
+                // The rest may be fields that have ended since they were read from the source.
+                if place == entry.earlier_pieces.len() {
+                    return Ok(Overlap::Whole);
+                }
             } else if matched == length {
                 return Ok(if length == entry.count { Overlap::Whole } else { Overlap::Part(whole_pieces) });
             }
@@ -124,7 +129,8 @@ impl Comparer<'_> {
     }
 
     /// How many elements of a piece the cluster has, besides those of groups. In a list, the piece begins at the index `start`.
-    async fn count_matches(&self, entry: &Entry, piece: &[Element], start: i64) -> Result<usize> {
+    /// Also how many fields it lacks because they have ended.
+    async fn count_matches(&self, entry: &Entry, piece: &[Element], start: i64) -> Result<(usize, usize)> {
         let on_key = |name| Command::new(name).key(&entry.name);
         let look_up = |name| piece.iter().filter_map(Element::unique_name).fold(on_key(name), Command::arg);
         let command = match entry.value_type() {
@@ -145,12 +151,50 @@ impl Comparer<'_> {
             string @ Reply::String(_) => vec![string],
             array => items(array)?,
         };
+        if entry.value_type() == ValueType::Hash {
+            return self.count_fields(entry, piece, &replies).await;
+        }
         let others = piece.iter().filter(|element| !matches!(element, Element::Group(..)));
         if let Some(Element::Counters(_)) = piece.last() {
             replies.resize(others.clone().count() - 1, Reply::Nil);
             replies.push(self.cluster.read(Command::new("XINFO").arg("STREAM").key(&entry.name)).await?);
         }
-        Ok(others.zip(&replies).filter(|(element, reply)| matches(element, reply)).count())
+        Ok((others.zip(&replies).filter(|(element, reply)| matches(element, reply)).count(), 0))
+    }
+
+    /// The same for a hash, given the `values` that the cluster has.
+    async fn count_fields(
+        &self,
+        entry: &Entry,
+        piece: &[Element],
+        values: &[Reply],
+    ) -> Result<(usize, usize)> {
+        let ask = Command::new("HPEXPIRETIME").key(&entry.name).arg("FIELDS").integer(piece.len() as i64);
+        let is_too_early =
+            |error: &Error| matches!(error, Error::Rejected(text) if text.contains("needs level"));
+        let times = match self
+            .cluster
+            .read(piece.iter().filter_map(Element::unique_name).fold(ask, Command::arg))
+            .await
+        {
+            Err(error) if error.downcast_ref().is_some_and(is_too_early) => {
+                vec![Reply::Integer(-1); piece.len()]
+            }
+            reply => items(reply?)?,
+        };
+        let (mut count, mut ended) = (0, 0);
+        for ((element, value), time) in piece.iter().zip(values).zip(times) {
+            let own_ms = if let Element::TimedField(.., own_ms) = *element { Some(own_ms) } else { None };
+            match integer(time)? {
+                -2 => ended += usize::from(self.cluster.clock.may_have_passed(own_ms)),
+                ms => {
+                    count += usize::from(
+                        matches(element, value) && is_same_deadline((ms >= 0).then_some(ms), own_ms),
+                    )
+                }
+            }
+        }
+        Ok((count, ended))
     }
 }
 

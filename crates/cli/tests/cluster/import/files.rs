@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use skein_cluster::resp::Reply;
 
-use super::{Contents, assert_has, contents, eval, filled_redis, import, words};
+use super::{Contents, FILL, assert_has, contents, eval, filled_redis, import, words};
 use crate::harness::{Cluster, fails_saying, ok, succeeds, text};
 use crate::redis::Redis;
 
@@ -43,6 +43,35 @@ fn keys_that_exist_are_compared_and_then_named_kept_or_replaced() {
     assert_has(cluster.connect("s0a"), &changed);
     succeeds(import(&cluster, &rdb).arg("--replace"));
     assert_has(cluster.connect("s0a"), &source);
+}
+
+#[test]
+fn a_file_of_valkey_is_imported_once() {
+    let Some(valkey) = Redis::start_valkey(&[]) else { return };
+    eval(&mut valkey.connect(), FILL, 2_000);
+    valkey.connect().call("HEXPIRE hash 9000 FIELDS 2 f1 f2000").unwrap();
+    let (cluster, rdb, source) = (Cluster::start(2), valkey.save(), contents(valkey.connect()));
+    succeeds(&mut import(&cluster, &rdb));
+    assert_has(cluster.connect("s0a"), &source);
+    assert!(succeeds(&mut import(&cluster, &rdb)).contains(&format!("had {} keys already", source.len())));
+}
+
+#[test]
+fn a_hash_is_compared_with_its_fields_deadlines_but_without_those_that_end_meanwhile() {
+    let (cluster, copy) = (Cluster::start(1), Cluster::start(1));
+    let source = format!("redis://{}", cluster.node("s0a").client);
+    cluster.ask("s0a", &["HSET h sold ann", "HSETEX h EX 9000 FIELDS 1 held bob"]);
+    succeeds(&mut import(&copy, &source));
+    assert!(succeeds(&mut import(&copy, &source)).contains("had 1 key"));
+    for change in ["HPERSIST h FIELDS 1 held", "HEXPIRE h 8000 FIELDS 1 held", "HEXPIRE h 9000 FIELDS 1 sold"]
+    {
+        copy.ask("s0a", &[change]);
+        fails_saying(&mut import(&copy, &source), "another value or lifetime exists");
+        succeeds(import(&copy, &source).arg("--replace"));
+    }
+    // The copy's clock may be so far ahead that the field has ended there.
+    cluster.ask("s0a", &["HSETEX h PX 1900 FIELDS 1 brief cy"]);
+    assert!(succeeds(&mut import(&copy, &source)).contains("had 1 key"));
 }
 
 /// See `journal/bugs/import-takes-its-own-keys-for-others.md`.

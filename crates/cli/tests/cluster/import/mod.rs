@@ -98,6 +98,10 @@ fn stream_words(ask: &mut impl FnMut(String) -> Vec<String>, key: &str) -> Vec<S
     while let Some(at) = all.iter().position(|word| word == "lag") {
         all.drain(at..at + 2);
     }
+    // Skein answers as Redis 7.0 does, which keeps no such time. It is -1 for a consumer that has read nothing.
+    while let Some(at) = all.iter().position(|word| word == "active-time") {
+        all.drain(at..at + 1 + usize::from(all[at + 1] == "-1"));
+    }
     let groups = all.windows(2).filter(|pair| pair[1] == "last-delivered-id").map(|pair| pair[0].clone());
     for group in Vec::from_iter(groups) {
         let pending = ask(format!("XPENDING {key} {group} - + 999999"));
@@ -136,5 +140,10 @@ fn contents(mut connection: Connection) -> Contents {
 fn assert_has(connection: Connection, expected: &Contents) {
     let found = contents(connection);
     assert_eq!(Vec::from_iter(found.keys()), Vec::from_iter(expected.keys()));
-    expected.iter().for_each(|(key, value)| assert!(found[key] == *value, "{key:.50} differs"));
+    for (key, value) in expected {
+        let same = found[key].2.iter().zip(&value.2).take_while(|(one, other)| one == other).count();
+        let [ours, theirs] = [&found[key].2, &value.2]
+            .map(|it| Vec::from_iter(it.iter().skip(same.saturating_sub(5)).take(12)));
+        assert!(found[key] == *value, "{key:.50} differs at word {same}: {ours:.50?} for {theirs:.50?}");
+    }
 }

@@ -1,4 +1,4 @@
-//! Lifetimes of a hash's fields. They need Redis 8 or Valkey 9 for `redis-server`. The two word their errors differently.
+//! Lifetimes of a hash's fields. They are compared with Valkey, but its errors are worded otherwise than those of Redis and Skein.
 
 use skein_cluster::resp::Reply;
 
@@ -32,10 +32,8 @@ fn essence(command: &str, reply: Reply, began_s: i64) -> Reply {
 #[test]
 fn fields_lifetimes_get_the_replies_that_redis_gives() {
     let cluster = Cluster::start(3);
-    let Some((_redis, mut redis)) = Redis::start(&cluster) else { return };
-    if redis.call("HGETDEL a FIELDS 1 f").unwrap().is_error("ERR") {
-        return eprintln!("skipped, since this redis-server has no lifetimes for fields");
-    }
+    let Some(valkey) = Redis::start_valkey(&[]) else { return };
+    let mut redis = valkey.connect();
     let (mut skein, mut dealer, mut story) = (cluster.connect("s0b"), Dealer::new(), Vec::new());
     for round in 0..4_000 {
         let command = dealer.command(COMMANDS);
