@@ -106,6 +106,7 @@ def simulations() -> list[Step]:
         "waiting": "--sessions --seeds 2000000040..2000000100",
         "sales": "--sessions --seeds 3000000012..3000000100",
         "queues": "--queues --seeds 60..200",
+        "holds": "--holds --seeds 40..200",
     }
     for modes in ["moves", "resize", "lifetimes", "lifetimes-moves", "lifetimes-resize"]:
         options = " ".join(f"--{mode}" for mode in modes.split("-"))
@@ -162,7 +163,7 @@ def main() -> int:
 
     # With this set, a test whose tool is missing fails instead of being skipped.
     os.environ["CI"] = "true"
-    os.environ["PATH"] += f":{CACHE}/cargo-deny/bin:{CACHE}/seaweedfs/bin"
+    os.environ["PATH"] += f":{CACHE}/cargo-deny/bin:{CACHE}/seaweedfs/bin:{CACHE}/valkey/bin"
     steps = with_needs(options.steps, full + quick) if options.steps else full
     # A small machine has no cores or memory to spare for a second step.
     return 0 if Runner(steps, TARGET / "ci", most_at_once=len(steps) if CORES >= 8 else 1).run() else 1

@@ -14,7 +14,7 @@ through failovers, moves and restores. A hash without such fields must pay nothi
 | Option | Why, or why not |
 | --- | --- |
 | A second kind of entry in the expiry index | Postponing, dating, compaction, repair, moves and restores would each need to know it. |
-| **The record's deadline is the next time at which anything in it is due** | Chosen. To all of those it is a key with a lifetime, and `crates/protocol` did not change. Only the step that expires a key looks inside. |
+| **The record's deadline is the next time at which anything in it is due** | Chosen. To the index, compaction, repair, moves and restores it is a key with a lifetime. Only steps look inside. |
 
 The key's own deadline then moves into the header. All times there are on the hash's own scale, which only the record's deadline ties to the shard's. A move or a restore shifts that one number, and no page.
 
@@ -25,16 +25,29 @@ A step on a field's deadline holds the same operation as one on a key's. So scri
 
 ## Crowds
 
-A transaction that meets a due field is postponed until that has been removed. If a field ends every millisecond, the next is due by then, and nobody is ever served. A busy train's holds are just that.
+A transaction that meets a due key is postponed until that has been removed. If a field ends every millisecond, the next is due by then, and nobody is ever served. A busy train's holds are just that.
 
 | Option | Why, or why not |
 | --- | --- |
-| Reads hide due fields, and writes remove them | A read would show that the time has passed, which only logged steps may. A new leader could bring a field back. |
-| Only the named field counts | `HGETALL` and `HLEN` would still starve. |
 | Round all deadlines up | Every lone hold would be late. |
-| **If a removal leaves three fields that end within 100 ms, they go together with the last of them** | Chosen. No field ends early, and one that is alone ends on time. |
+| If a removal leaves three fields that end within 100 ms, they go together with the last of them | Built first. [Fields were seen up to 100 ms late](bugs/crowded-fields-end-late.md), which no key is. |
+| Only the named field counts | `HGETALL` and `HLEN` would still starve. |
+| A retry may see the hash as its removal has left it | It could see a later write beside a field that had ended before that write. |
+| The retry removes due fields itself | A read would become a write, and a leader's new run of a script would lose the step. |
+| **Reads leave due fields out, and a write waits only for the field that it names** | Chosen. It was rejected at first, because a new leader could bring a field back. That takes one more rule, and no new format. |
 
-In the simulator, on 4 ms links, the mutant without that rule starves a client of a hash with 3,000 fields that end a millisecond apart.
+A read that finds a field gone shows that the time has passed its deadline. So its run says since when it is true, beside until when:
+
+- **A logged transaction** has its date in the log already. With several shards it is dated like one that shows the time, so its verdict holds for its whole span.
+  If a field that it has read ends within a second, its shard becomes the reference.
+- **A read without the log** is answered once an entry with that time has committed. Reads share that entry, so there is at most one for each millisecond in which a field ends.
+- **An optimistic read of several shards** fails if the field has ended after its watermark.
+- **A script** is answered from a fetched hash only for the fields that the fetch had asked for.
+- **A move** needed nothing, since its flip already waits until no lifetime can grow.
+- **`WATCH`** counts the due fields into the version.
+
+A key is now due only at its end, also for `KEYS` and `DBSIZE`. Before, a hash with any due field made their snapshot start again.
+As reads no longer have fields removed, the search for due keys goes on at once when a step has left some.
 
 ## The feed
 
@@ -42,14 +55,21 @@ An expiry's edits have a member number that no batch has. Release 0.3.0 reads th
 
 ## Checks
 
-A property test holds the steps against a map. Another compares random commands with Valkey 9.1, and is skipped with an older `redis-server`, as in CI. One run of 4,000 agreed. It leaves out the commands that Skein refuses for their time, since Valkey takes deadlines beyond 2^46 ms.
-Seven directed simulations catch five mutants. A sixth survived and is not in the catalogue: **no test notices if a deadline that a script has given a field and then read is not pinned.**
-**The seeds' workloads give no field a lifetime,** since the reference model's time stands still and it knows only whole keys to expire.
+A property test holds the steps against a map, with due fields removed and not. Another compares 4,000 random commands with Valkey 9.1, which CI installs. It leaves out the commands that Skein refuses for their time, since Valkey takes deadlines beyond 2^46 ms.
+
+The simulator's reference model has no time, and knows an end only as a deletion. So it cannot judge a read that leaves a field out, and its workloads give no field a lifetime.
+`skein-lab sim --holds` has a model of its own, which shares no code with the product. One block gives a hash its fields and a key beside it a lifetime, so each answer bounds the hash's age. Those bounds must agree within a transaction,
+never fall, and never be ahead of real time. Without faults they must be real time, across shards too. Clients speak RESP, in pipelines, blocks and scripts, and a subscriber's events are checked. Half of the seeds move slots, and half have faults.
+Before the rule for spans was in, 3 of the first 6 calm seeds failed. Its writes change no deadline, so renewals rest on the property test and the comparison.
+
+A mutant that did not pin a script's deadline had survived, because its test used one shard, whose leader runs the script again. With two shards it is caught.
+
+An import from Valkey had once failed its test with "stream differs". Nothing was wrong with the data. Valkey's `XINFO STREAM FULL` names an `active-time` for each consumer, which Redis 7.0 and Skein do not keep, and the test compared the words. It failed every time with Valkey, which had been tried once.
 
 ## Limits
 
-- Nothing was timed on real processes.
-- One step removes about 2,000 fields. So a hash in which a million end at once refuses its clients for some seconds, unless all its fields end.
+- A block cannot count two crowds on two shards, such as `HLEN` of two hashes in which a field ends every millisecond. It is refused, since no two clocks can be read at once. A pipeline sends such reads apart.
+- A script of several shards that counts such a crowd can be refused too, as the count has changed when it takes effect.
+- A read of all fields waits for a removal if over about 2,000 are due. A write of a due field waits for all that ended before it.
 - A hash with such fields is not lent for reading.
 - `COPY`, `RENAME` and `DUMP` take a step for each field with a lifetime, so a few thousand at most.
-- An import that is run again does not compare fields' deadlines.

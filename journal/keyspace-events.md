@@ -31,4 +31,8 @@ A transaction that deletes a key and writes it again sends nothing, and pipeline
 
 ## Checks
 
-Four directed simulations catch two mutants. A third survived and is not in the catalogue: no test shows that the check which keeps controls from announcing deletions is needed. The seeds' subscribers ask for no events. Spring itself was not run.
+Directed simulations catch two mutants. A third, which let controls announce deletions, had survived. It changed nothing, since a leader's run of a control has no writes. So that check is gone, and two tests hold that a move neither announces nor logs a deletion.
+
+In [the runs with holds](field-lifetimes.md#checks) no event may be early, made up or repeated, and only a fault may lose one.
+
+`scripts/stock-clients --only spring-session` runs Spring Session 4.0 with `@EnableRedisIndexedHttpSession` and no settings, through the death of a leader. It finds sessions by their user, and each is announced once as deleted or expired. Nothing had to change for it.

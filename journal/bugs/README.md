@@ -133,6 +133,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [Fields that ended close together were seen for up to 100 ms more](crowded-fields-end-late.md)
 - [A reader of 0.3.0 took the writes of database 1 for those of database 0](old-reader-mixes-the-databases.md)
 - [A `FLUSHALL` during the upgrade to level 4 could spare databases 1 to 15](flushall-across-finalize.md)
 - [A script of over 16,381 calls named the wrong call](long-script-names-the-wrong-call.md)
@@ -277,6 +278,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A shard stopped, or a replica never healed
 
+- [A hash whose due fields cost too much to remove stopped for good](large-removal-of-fields-fails-for-ever.md)
 - [The systemd unit could not start a node](unit-cannot-start-its-node.md)
 - [A rolling update on Kubernetes could stop a shard](rolling-update-ignores-the-budget.md)
 - [A withdrawn spare could take no other place](withdrawn-spare-blocks-its-address.md)
@@ -495,6 +497,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
+- [A repeated import did not compare fields' deadlines](import-ignores-fields-deadlines.md)
 - [A stalled server that `skein replace --cancel` cannot reach stays closed to clients](cancel-misses-a-stalled-server.md)
 - [A backup failed on a narrow link, and on a locked bucket](backup-fails-on-a-narrow-link.md)
 - [A node looked for the leader of a shard that it had never needed](gossip-link-starts-a-search.md)

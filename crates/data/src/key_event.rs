@@ -32,7 +32,7 @@ fn in_channel<'a>(prefix: &[u8], channel: &'a [u8]) -> Option<(Database, &'a [u8
 }
 
 impl Part {
-    /// The events for its settled `writes`. The rows that a move deletes have none.
+    /// The events for its settled `writes`. A leader's run of a control has no writes, so the rows that a move deletes have no events.
     #[cold]
     pub fn key_events(&self, verdicts: &[Verdict], writes: &[Write]) -> Vec<Publication> {
         let event = |key: &Key, name: &str| Publication {
@@ -41,7 +41,7 @@ impl Part {
             message: key.name.clone(),
         };
         let deleted = writes.iter().filter(|(key, record)| key.space == Space::Data && record.is_none());
-        let mut deleted = Vec::from_iter(deleted.filter(|_| self.control().is_none()).map(|(key, _)| key));
+        let mut deleted = Vec::from_iter(deleted.map(|(key, _)| key));
         let mut events = Vec::new();
         let expiries = self.steps.iter().filter(|step| matches!(step.expiry_op(), Some(ExpiryOp::Expire(_))));
         for step in expiries.filter(|_| Verdict::are_applied(verdicts)) {
@@ -52,7 +52,7 @@ impl Part {
             if has_output(1) {
                 deleted.retain(|&key| *key != step.key);
                 events.push(event(&step.key, "expired"));
-            } else if has_output(2) {
+            } else if has_output(2) || has_output(3) {
                 events.push(event(&step.key, "hexpired"));
             }
         }

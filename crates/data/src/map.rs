@@ -96,11 +96,11 @@ impl MapStore for Records {
         };
         let mut walked = WalkResult { next: end, source: walk.source, ..WalkResult::default() };
         for (key, record) in self.iter().filter(is_met) {
-            if record.deadline_ms.is_some_and(|deadline_ms| deadline_ms <= now_ms) {
+            if record.end_ms().is_some_and(|end_ms| end_ms <= now_ms) {
                 walked.due.push(key.name.clone());
             } else {
                 walked.count += 1;
-                let deadline_ms = walk.names_wanted.and(record.deadline_ms);
+                let deadline_ms = walk.names_wanted.and(record.end_ms());
                 walked.deadlines_ms.extend(deadline_ms.map(|at_ms| (walked.keys.len(), at_ms)));
                 walked.keys.extend(walk.names_wanted.map(|_| (key.name.clone(), record.value.kind())));
             }

@@ -122,6 +122,16 @@ impl Op {
         }
     }
 
+    /// If it works on a hash's fields, the name of the one, or `None` for all.
+    #[inline]
+    pub fn on_fields(&self) -> Option<Option<&Blob>> {
+        match self {
+            Self::Collection(op) if let CollectionOp::Hash(op) = &**op => Some(op.field()),
+            Self::FieldExpiry(on) => Some(Some(&on.0)),
+            _ => None,
+        }
+    }
+
     pub(crate) fn on_deadline_mut(&mut self) -> Option<&mut ExpiryOp> {
         match self {
             Self::Expiry(op) => Some(op),

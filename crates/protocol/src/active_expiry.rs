@@ -5,7 +5,7 @@
 //! is harmless, because an expiry that is not due, or has already happened, changes nothing.
 //!
 //! If a search finds as many as it may, the next go on behind it while those are expired, until that **pass** has reached the
-//! present. One transaction is in flight, and more only as far as writers have run up a [debt](crate::delivery) meanwhile.
+//! present. If a hash has more due fields than one step removes, the next search comes at once. One transaction is in flight, and more only as far as writers have run up a [debt](crate::delivery) meanwhile.
 
 use std::collections::VecDeque;
 
@@ -51,6 +51,9 @@ impl ActiveExpiry {
 
     #[inline]
     pub fn advance(&mut self, scheduler: Option<&mut Scheduler>, delegate: &mut Delegate, cx: &mut Context) {
+        if delegate.take_fields_left() {
+            self.search_us = 0;
+        }
         if self.found.is_empty() && !self.is_behind && self.last.is_none() && cx.now_us < self.search_us {
             return scheduler
                 .into_iter()

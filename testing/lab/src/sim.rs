@@ -38,6 +38,10 @@ pub struct Args {
     /// Run workers that block on queues, through real frontends
     #[arg(long, conflicts_with_all = ["sessions", "load", "reach_all", "storage", "lifetimes"])]
     queues: bool,
+    /// Read hashes whose fields end, through real frontends. Odd seeds also move slots
+    #[arg(long, conflicts_with_all = ["queues", "sessions", "load", "reach_all", "storage", "lifetimes"])]
+    #[arg(conflicts_with_all = ["moves", "resize", "databases"])]
+    holds: bool,
     /// Play only the runs that also move slots. The seeds then count those
     #[arg(long, conflicts_with_all = ["load", "sessions"])]
     moves: bool,
@@ -100,6 +104,7 @@ fn play(seed: u64, args: &Args) -> skein_sim::Run {
     let seed = args.true_seed(seed);
     match (args.lifetimes, args.storage) {
         _ if args.queues => skein_sim::run_queues(seed),
+        _ if args.holds => skein_sim::run_holds(seed),
         _ if args.sessions => skein_sim::run_sessions(seed),
         (true, storage) => skein_sim::run_lifetimes(seed, storage),
         (false, true) => skein_sim::run_storage(seed),
@@ -112,6 +117,7 @@ fn play_one(seed: u64, args: &Args) -> anyhow::Result<()> {
     let run = match (args.lifetimes, args.storage) {
         _ if !trace => Ok(play(seed, args)),
         _ if args.queues => skein_sim::trace_queues(seed, &mut out),
+        _ if args.holds => skein_sim::trace_holds(seed, &mut out),
         _ if args.sessions => skein_sim::trace_sessions(args.true_seed(seed), &mut out),
         (true, storage) => skein_sim::trace_lifetimes(args.true_seed(seed), storage, &mut out),
         (false, true) => skein_sim::trace_storage(args.true_seed(seed), &mut out),
@@ -167,6 +173,7 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
             (storage, "--storage "),
             (args.sessions, "--sessions "),
             (args.queues, "--queues "),
+            (args.holds, "--holds "),
             (true, "--trace"),
         ]
         .map(|(is_set, option)| if is_set { option } else { "" })

@@ -10,6 +10,7 @@ use crate::check::{CheckResult, Invariant, Violation};
 use crate::coverage::Coverage;
 use crate::load::{Family, Load, Report};
 use crate::nemesis::{AMPLE_MARGIN_BYTES, Disks, Nemesis, Theme};
+use crate::sessions::holds::Holds;
 use crate::sessions::queues::Queues;
 use crate::sessions::workload::Workload;
 use crate::world::{TraceLine, World};
@@ -97,6 +98,12 @@ pub fn run_queues(seed: u64) -> Run {
     play(seed, &mut world, |world| queues.play(world))
 }
 
+/// Runs the run of `seed` in which fields of hashes end. Odd seeds move slots, and the last two of every four have faults.
+pub fn run_holds(seed: u64) -> Run {
+    let (mut world, holds) = Holds::draw(seed);
+    play(seed, &mut world, |world| holds.play(world))
+}
+
 /// Runs `seed`, and writes down its cluster and all that happens to it.
 pub fn trace(seed: u64, out: &mut impl Write) -> io::Result<Run> {
     trace_on(Disks::Model, Theme::Drawn, seed, out)
@@ -127,6 +134,12 @@ pub fn trace_sessions(seed: u64, out: &mut impl Write) -> io::Result<Run> {
 pub fn trace_queues(seed: u64, out: &mut impl Write) -> io::Result<Run> {
     let (world, queues) = Queues::draw(seed);
     play_traced(seed, world, 1_000, |world| queues.play(world), out)
+}
+
+/// The same for its run with holds.
+pub fn trace_holds(seed: u64, out: &mut impl Write) -> io::Result<Run> {
+    let (world, holds) = Holds::draw(seed);
+    play_traced(seed, world, 1_000, |world| holds.play(world), out)
 }
 
 fn trace_on(disks: Disks, theme: Theme, seed: u64, out: &mut impl Write) -> io::Result<Run> {

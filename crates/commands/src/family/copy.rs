@@ -99,8 +99,7 @@ fn copy_value(
     let fields_left = field_times(data, value_type, source, ExpiryOp::Left)?;
     let data = &mut data.to(database);
     write_value(data, destination, value)?;
-    // A field that waits for others to end with it has no time left, but is still there.
-    limit_fields(data, destination, fields_left, |left_ms| Deadline::In(left_ms.max(1)))?;
+    limit_fields(data, destination, fields_left, Deadline::In)?;
     if let Output::Integer(left_ms @ 0..) = left {
         data.write(destination, ExpiryOp::Limit(Deadline::In(left_ms as u64), ExpireIf::default()))?;
     }

@@ -135,6 +135,7 @@ transcripts!(
     inspect,
     scores,
     expiry,
+    fields,
     time,
     all_keys,
     sorting,

@@ -1,24 +1,31 @@
-//! The deadlines of a hash's fields. They follow the rules for [those of keys](crate::expiry): a field is absent only once it has been deleted.
+//! The deadlines of a hash's fields.
 //!
-//! They lie in the tree, which a hash has no other use for. Its first half has them by time, and its second by name.
+//! A step that writes a due field is postponed until that has been removed, as for [a key](crate::expiry). A read cannot wait for that: if a
+//! field ends every millisecond, another is due by then. So a read leaves due fields out, and says [since when](crate::Applied::true_since_ms)
+//! that is true. Nobody is told its result before that time is in the committed log, behind which no leader's time can fall.
+//!
+//! The deadlines lie in the tree, which a hash has no other use for. Its first half has them by time, and its second by name.
 
-use std::ops::ControlFlow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use super::hash::{HashOp, TIME_BYTES};
-use super::open::{OpenCollection, Result};
-use crate::executor::Executor;
+use super::open::{ArrayBuilder, OpenCollection, Result};
+use super::sample::Sample;
+use crate::executor::{END_OF_TIME_MS, Executor};
 use crate::layout::{HashTimes, Scale, TimedHash};
-use crate::{Blob, Collection, Deadline, ExpiryOp, Key, Output, Record, StepError, Value, ValueType};
+use crate::{
+    Blob, Collection, Deadline, Due, ExpiryOp, Key, Output, Record, StepError, Value, ValueType, Version,
+};
 
-/// Every transaction that meets a due field waits for its removal, and would then meet the next. So if a removal leaves this many that end
-/// within this time, they go together with the last of them.
-const CROWD: u64 = 3;
-const CROWD_MS: i64 = 100;
+/// One step deals with due fields up to this size. Each counts with an allowance for its work, and for records that are named after the key.
+const DUE_BYTES: usize = 2 << 20;
+const WORK_BYTES: usize = 1 << 10;
 
-/// One step removes due fields up to this size, each counted with an allowance for its work.
-const REMOVED_BYTES: usize = 2 << 20;
-const REMOVAL_BYTES: usize = 1 << 10;
+/// A removal also stops once it has cost this much, for scattered fields of a large hash have a page each. If it passed the cost limit,
+/// it would fail for ever.
+const REMOVAL_COST_BYTES: u64 = 4 << 20;
 
 /// These sort as the times do.
 fn time_bytes(time: i64) -> [u8; TIME_BYTES] {
@@ -42,7 +49,8 @@ fn by_name(name: &[u8]) -> Vec<u8> {
 pub(super) struct OpenHash<'e, 'a> {
     hash: OpenCollection<'e, 'a>,
     scale: Scale,
-    not_before: i64,
+    /// The deadline of its record.
+    due_ms: Option<u64>,
 }
 
 impl Key {
@@ -60,16 +68,16 @@ pub(super) fn on_hash<'a, T>(
     work: impl FnOnce(&mut OpenHash<'_, 'a>) -> Result<T>,
 ) -> Result<T> {
     let (old_ms, own_ms) = (old.and_then(|old| old.deadline_ms), old.and_then(Record::own_deadline_ms));
-    let (header, scale, not_before) = match old.map(|old| &old.value) {
-        Some(Value::TimedHash(hash)) => (hash.collection.clone(), hash.scale(old_ms), hash.times.not_before),
+    let (header, scale) = match old.map(|old| &old.value) {
+        Some(Value::TimedHash(hash)) => (hash.collection.clone(), hash.scale(old_ms)),
         Some(Value::Collection(header)) if header.value_type == ValueType::Hash => {
-            (Collection::clone(header), Scale::default(), i64::MIN)
+            (Collection::clone(header), Scale::default())
         }
         Some(_) => return Err(StepError::WrongType),
-        None => (Collection::new(ValueType::Hash), Scale::default(), i64::MIN),
+        None => (Collection::new(ValueType::Hash), Scale::default()),
     };
     let hash = OpenCollection { executor, key, header, changed: false };
-    let mut open = OpenHash { hash, scale, not_before };
+    let mut open = OpenHash { hash, scale, due_ms: old_ms };
     let done = work(&mut open);
     if !open.hash.changed {
         return done;
@@ -94,7 +102,11 @@ pub(crate) fn field_expiry_step(
     op: &ExpiryOp,
 ) -> Result<Output> {
     let old = executor.get(key)?;
-    on_hash(executor, key, old.as_ref(), |open| open.expiry_step(name, op)).map(Output::Integer)
+    let step = |open: &mut OpenHash| match open.has_ended(name, !op.only_reads())? {
+        true => Ok(-2),
+        false => open.expiry_step(name, op).and_then(|output| open.check_end().map(|()| output)),
+    };
+    on_hash(executor, key, old.as_ref(), step).map(Output::Integer)
 }
 
 /// A field's deadline, as the steps so far have left it.
@@ -104,24 +116,175 @@ pub(crate) fn field_deadline_ms(executor: &mut Executor, key: &Key, name: &Blob)
 }
 
 impl Executor<'_> {
-    /// Removes some due fields of a hash that goes on, and returns their names.
-    pub(crate) fn expire_fields(&mut self, key: &Key, old: &Record) -> Result<Vec<Blob>> {
+    /// Removes some due fields of a hash that goes on, and returns their names, and whether more are due.
+    pub(crate) fn expire_fields(&mut self, key: &Key, old: &Record) -> Result<(Vec<Blob>, bool)> {
         let names = on_hash(self, key, Some(old), |open| open.remove_due())?;
         // If more are due at the same time, the entry that has just been removed is needed again.
         let new_ms = self.stored(key)?.and_then(|record| record.deadline_ms);
         self.reschedule(key, None, new_ms);
-        Ok(names)
+        Ok((names, new_ms.is_some_and(|new_ms| new_ms <= self.time.now_ms)))
     }
+}
+
+/// The version of a key as it was before the transaction. The end of a field changes that of its hash, even before it is removed.
+#[inline]
+pub(crate) fn version_of(executor: &mut Executor, key: &Key, record: &Record) -> Result<Version> {
+    let is_intact = || executor.written.get(key).is_none() && !executor.flushed.contains(key.database);
+    if !matches!(record.value, Value::TimedHash(_)) || !is_intact() {
+        return Ok(record.version);
+    }
+    Ok(Version { adds: on_hash(executor, key, Some(record), |open| open.count_due())?, ..record.version })
+}
+
+/// Notes that a read of fields with deadlines would find the same at these times.
+pub(crate) fn holds_during(executor: &mut Executor, span_ms: Range<u64>) {
+    executor.holds_until(span_ms.end);
+    let Range { start, end } = executor.fields_span_ms.take().unwrap_or(0..u64::MAX);
+    executor.fields_span_ms = Some(start.max(span_ms.start)..end.min(span_ms.end));
 }
 
 impl OpenHash<'_, '_> {
     /// As in Redis, an increment leaves a field its deadline.
     pub fn step(&mut self, op: &HashOp) -> Result<Output> {
+        let Some(name) = op.field() else { return self.read_all(op) };
+        if self.has_ended(name, op.writes())? {
+            return Ok(if matches!(op, HashOp::Get(_)) { Output::Nil } else { Output::Integer(0) });
+        }
         let output = self.hash.hash_step(op)?;
-        if let HashOp::Set(name, _) | HashOp::Delete(name) = op {
+        if let HashOp::Set(..) | HashOp::Delete(_) = op {
             self.set_deadline(name, None)?;
         }
-        Ok(output)
+        self.check_end().map(|()| output)
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.hash.executor.time.now_ms
+    }
+
+    /// Has the transaction wait until due fields have been removed.
+    fn postpone(&mut self) {
+        let key = self.hash.key.clone();
+        self.hash.executor.due.extend(self.due_ms.map(|deadline_ms| Due { deadline_ms, key }));
+    }
+
+    /// Whether the transaction itself has given the field a lifetime, which does not pass while it runs.
+    fn has_given_lifetime(&self, name: &[u8]) -> bool {
+        let OpenCollection { executor, key, .. } = &self.hash;
+        let given = || executor.given_deadlines.get(&key.of_field(name));
+        executor.given_fields.contains_key(*key)
+            && given().is_some_and(|given| matches!(given.deadline, Deadline::In(_)))
+    }
+
+    /// Whether a step must take the field to be absent although it is stored. One that `writes` never does.
+    fn has_ended(&mut self, name: &[u8], writes: bool) -> Result<bool> {
+        let deadline_ms = self.deadline_ms(name)?.filter(|_| !self.has_given_lifetime(name));
+        let Some(deadline_ms) = deadline_ms else { return Ok(false) };
+        let is_due = deadline_ms <= self.now_ms();
+        match (writes, is_due) {
+            (true, true) => self.postpone(),
+            (true, false) => self.hash.executor.holds_until(deadline_ms),
+            (false, true) => holds_during(self.hash.executor, deadline_ms..END_OF_TIME_MS),
+            (false, false) => holds_during(self.hash.executor, 0..deadline_ms),
+        }
+        Ok(is_due && !writes)
+    }
+
+    /// A change can bring the end of the whole hash forward. If only due fields are left, later steps must find the key gone.
+    fn check_end(&mut self) -> Result<()> {
+        let timed = self.timed_fields();
+        if self.hash.changed && timed > 0 && timed == self.hash.len() {
+            let last = self.name_at(timed - 1)?;
+            self.has_ended(&last, true)?;
+        }
+        Ok(())
+    }
+
+    /// The number of fields whose deadlines have passed, and the first deadline that has not, or else `u64::MAX`.
+    fn split_at_present(&mut self) -> Result<(u64, u64)> {
+        let now_ms = self.now_ms();
+        let may_have_due = self.due_ms.is_some_and(|due_ms| due_ms <= now_ms);
+        let due = if may_have_due { self.ending_by(self.scale.to_hash(now_ms))? } else { 0 };
+        let next = (due < self.timed_fields()).then(|| self.time_at(due)).transpose()?;
+        Ok((due, next.map_or(u64::MAX, |next| self.scale.to_shard(next))))
+    }
+
+    /// The first of those two, for a step that depends on it.
+    fn count_due(&mut self) -> Result<u64> {
+        let (due, next_ms) = self.split_at_present()?;
+        let mut span = 0..self.hash.executor.given_fields.get(self.hash.key).copied().unwrap_or(next_ms);
+        if due > 0 {
+            let last = self.time_at(due - 1)?;
+            span = self.scale.to_shard(last)..span.end.min(END_OF_TIME_MS);
+        }
+        holds_during(self.hash.executor, span);
+        Ok(due)
+    }
+
+    /// The names of the first `due` fields by time, or of as many as one step may deal with.
+    fn first_names(&mut self, due: u64) -> Result<Vec<Blob>> {
+        let (mut names, mut bytes) = (Vec::new(), 0);
+        self.hash.visit_items(0..due, false, |hash, _, item| {
+            let name = Blob::from(&hash.open_item(item)?[1 + TIME_BYTES..]);
+            bytes += WORK_BYTES + 3 * (name.len() + hash.key.name.len());
+            names.push(name);
+            Ok(if bytes < DUE_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+        })?;
+        Ok(names)
+    }
+
+    /// Runs an operation that names no field, as if the due ones had been removed.
+    fn read_all(&mut self, op: &HashOp) -> Result<Output> {
+        let due = self.count_due()?;
+        if due == 0 {
+            return self.hash.hash_step(op);
+        } else if *op == HashOp::Length && !self.hash.executor.given_fields.contains_key(self.hash.key) {
+            return Ok(Output::count(self.hash.len() - due));
+        }
+        let names = self.first_names(due)?;
+        if (names.len() as u64) < due {
+            self.postpone();
+        }
+        let ended = BTreeSet::from_iter(names.into_iter().filter(|name| !self.has_given_lifetime(name)));
+        let mut output = match *op {
+            HashOp::Length => return Ok(Output::count(self.hash.len() - ended.len() as u64)),
+            HashOp::Random { sample, with_values } => return self.sample(sample, with_values, &ended),
+            HashOp::TimedNames => {
+                let names = self.hash.hash_step(op)?.elements();
+                let mut array = ArrayBuilder::for_len(names.len() as u64)?;
+                for name in names.into_iter().filter(|name| !ended.contains(name)) {
+                    array.push(Output::String(name))?;
+                }
+                return Ok(array.finish());
+            }
+            _ => self.hash.hash_step(op),
+        };
+        match &mut output {
+            Ok(Output::Fields { fields, .. }) => fields.retain(|(name, _)| !ended.contains(name)),
+            // The others may fit.
+            Err(StepError::OutputTooLarge) => self.postpone(),
+            _ => {}
+        }
+        output
+    }
+
+    /// Random fields that have not `ended`. Each rank that comes up stands for the next of some that are drawn without repeats.
+    fn sample(&mut self, sample: Sample, with_values: bool, ended: &BTreeSet<Blob>) -> Result<Output> {
+        let (alive, mut drawn, mut places) =
+            (self.hash.len() - ended.len() as u64, Vec::new(), BTreeMap::new());
+        let mut array = ArrayBuilder::for_len(sample.size(alive))?;
+        let count = sample.count.saturating_add(ended.len() as u64);
+        self.hash.sample_fields(Sample { count, repeats: false, seed: !sample.seed }, |name, value| {
+            drawn.extend((!ended.contains(&name)).then_some([name, value]));
+            Ok(())
+        })?;
+        for rank in sample.ranks(alive) {
+            let next = places.len();
+            let field = drawn.get(*places.entry(rank).or_insert(next)).into_iter().flatten();
+            field
+                .take(1 + usize::from(with_values))
+                .try_for_each(|word| array.push(Output::String(word.clone())))?;
+        }
+        Ok(array.finish())
     }
 
     fn expiry_step(&mut self, name: &Blob, op: &ExpiryOp) -> Result<i64> {
@@ -164,12 +327,15 @@ impl OpenHash<'_, '_> {
         deadline: Deadline,
         [outlasted, undercut]: [Option<u64>; 2],
     ) -> Result<bool> {
+        let first_ms = match self.hash.executor.given_fields.get(self.hash.key) {
+            Some(&first_ms) => first_ms,
+            None => self.split_at_present()?.1,
+        };
         let OpenCollection { executor, key, .. } = &mut self.hash;
         let new_ms = Some(executor.time_of(deadline)).filter(|&new_ms| new_ms > executor.time.now_ms);
         executor.give(&key.of_field(name), deadline, outlasted, undercut);
         let fixed_ms = new_ms.filter(|_| matches!(deadline, Deadline::At(_))).unwrap_or(u64::MAX);
-        let first_ms = executor.given_fields.entry(Key::clone(key)).or_insert(u64::MAX);
-        *first_ms = fixed_ms.min(*first_ms);
+        executor.given_fields.insert(Key::clone(key), fixed_ms.min(first_ms));
         if new_ms.is_none() {
             self.hash.put_field(name, None)?;
         }
@@ -210,6 +376,16 @@ impl OpenHash<'_, '_> {
         Ok(time)
     }
 
+    /// Its name.
+    fn name_at(&mut self, rank: u64) -> Result<Blob> {
+        let mut name = Blob::default();
+        self.hash.read_elements(rank..rank + 1, false, |entry, _| {
+            name = entry[1 + TIME_BYTES..].into();
+            Ok(())
+        })?;
+        Ok(name)
+    }
+
     fn set_deadline(&mut self, name: &[u8], new_ms: Option<u64>) -> Result<()> {
         let ((rank, old), new) = (self.find(name)?, new_ms.map(|ms| self.scale.to_hash(ms)));
         // A deadline that is given again still counts as a write, for `WATCH`.
@@ -236,26 +412,17 @@ impl OpenHash<'_, '_> {
     }
 
     fn remove_due(&mut self) -> Result<Vec<Blob>> {
-        let now = self.scale.to_hash(self.hash.executor.time.now_ms);
-        let (due, mut names, mut bytes) = (self.ending_by(now)?, Vec::new(), 0);
-        while (names.len() as u64) < due && bytes < REMOVED_BYTES {
-            let (rank, mut name) = (names.len() as u64, Blob::default());
-            self.hash.read_elements(rank..rank + 1, false, |entry, _| {
-                name = entry[1 + TIME_BYTES..].into();
-                Ok(())
-            })?;
-            let value = self.hash.put_field(&name, None)?;
-            let (rank, _) = self.find(&name)?;
+        let due = self.ending_by(self.scale.to_hash(self.now_ms()))?;
+        let (mut names, mut removed) = (self.first_names(due)?, 0);
+        let most_bytes = self.hash.executor.cost().total_bytes() + REMOVAL_COST_BYTES;
+        while removed < names.len() && self.hash.executor.cost().total_bytes() < most_bytes {
+            self.hash.put_field(&names[removed], None)?;
+            let rank = self.rank_of(&by_name(&names[removed]))?;
             self.hash.splice(rank..rank + 1, [])?;
-            bytes += REMOVAL_BYTES + 3 * name.len() + value.map_or(0, |value| value.len());
-            names.push(name);
+            removed += 1;
         }
-        self.hash.splice(0..names.len() as u64, [])?;
-        let soon = self.ending_by(now + CROWD_MS)?;
-        if names.len() as u64 == due && soon >= CROWD {
-            self.not_before = self.time_at(soon - 1)?;
-        }
-        Ok(names)
+        names.truncate(removed);
+        self.hash.splice(0..removed as u64, []).map(|()| names)
     }
 
     /// The value and the deadline of its record, unless it is empty.
@@ -269,9 +436,8 @@ impl OpenHash<'_, '_> {
         let last = (timed == self.hash.len()).then(|| self.time_at(timed - 1)).transpose()?;
         let times = HashTimes {
             own: own_ms.map(|ms| self.scale.to_hash(ms)),
-            fields_due: self.time_at(0)?.max(self.not_before),
+            fields_due: self.time_at(0)?,
             fields_end: last,
-            not_before: self.not_before,
         };
         Ok(Some(TimedHash::seal(self.hash.header, times, self.scale)))
     }

@@ -29,6 +29,7 @@ struct Progress<'a, V> {
     cost: Cost,
     output_bytes: u64,
     true_until_ms: u64,
+    true_since_ms: Option<u64>,
 }
 
 impl<'a, V: View> Progress<'a, V> {
@@ -43,6 +44,7 @@ impl<'a, V: View> Progress<'a, V> {
             cost,
             output_bytes: 0,
             true_until_ms: u64::MAX,
+            true_since_ms: None,
         }
     }
 
@@ -59,6 +61,7 @@ impl<'a, V: View> Progress<'a, V> {
         self.cost += applied.cost;
         self.output_bytes += applied.output_bytes;
         self.true_until_ms = self.true_until_ms.min(applied.true_until_ms);
+        self.true_since_ms = self.true_since_ms.max(applied.true_since_ms);
         Some(applied)
     }
 
@@ -77,6 +80,7 @@ impl<'a, V: View> Progress<'a, V> {
         Applied {
             member_writes,
             true_until_ms: self.true_until_ms,
+            true_since_ms: self.true_since_ms,
             ..Applied::without_writes(verdict, self.cost, self.output_bytes)
         }
     }

@@ -1,6 +1,6 @@
 //! The header of a hash in which some fields have deadlines. See `journal/field-lifetimes.md`.
 //!
-//! Its record's deadline is the next time at which anything in it is due. So it is indexed, postponed and dated like any key with a lifetime.
+//! Its record's deadline is the next time at which anything in it is due. So it is indexed and expired like any key with a lifetime.
 //! All its other times are on a scale of its own, which only that deadline ties to the shard's. A move or a restore that shifts the one shifts all.
 
 use serde::{Deserialize, Serialize};
@@ -22,12 +22,10 @@ pub struct TimedHash {
 pub(crate) struct HashTimes {
     /// The deadline of the key itself.
     pub own: Option<i64>,
-    /// When fields are next removed.
+    /// The first deadline of a field.
     pub fields_due: i64,
     /// The last deadline, if every field has one.
     pub fields_end: Option<i64>,
-    /// No field is removed before this, because several are to go together then.
-    pub not_before: i64,
 }
 
 /// What must be added to a time of the shard, to put it on a hash's scale.

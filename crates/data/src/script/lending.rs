@@ -110,7 +110,7 @@ impl Part {
         view: &impl View,
     ) -> Option<Vec<Write>> {
         let misses = view.miss_count();
-        let (snapshot, due, _) = self.snapshot(&BTreeSet::from([key.clone()]), time, budget, view)?;
+        let (snapshot, (due, _), _) = self.snapshot(&BTreeSet::from([key.clone()]), time, budget, view)?;
         // A loan leaves out its records' deadlines, without which those of fields mean nothing.
         let mut records = snapshot.records.iter().flat_map(|(_, record)| record);
         let has_timed_fields = records.any(|record| matches!(record.value, Value::TimedHash(_)));

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skein_data::{Answer, Control, Due, Output, Part, RetryReason, Transaction, Walk, WalkResult};
+use skein_data::{Answer, Control, Due, ExpiryOp, Output, Part, RetryReason, Transaction, Walk, WalkResult};
 
 use super::{Delegate, Job};
 use crate::context::Context;
@@ -41,6 +41,8 @@ pub(super) struct Reaping {
     in_flight: usize,
     /// The entries of the expiry index that they have removed, since somebody last asked.
     removed: usize,
+    /// One has left due fields in a hash, since somebody last asked.
+    has_left_fields: bool,
 }
 
 /// A client's walk.
@@ -100,6 +102,11 @@ impl Delegate {
     /// How many keys they have dealt with since the last call.
     pub fn take_reaped(&mut self) -> usize {
         std::mem::take(&mut self.reaping.removed)
+    }
+
+    /// Whether they have left due fields since the last call.
+    pub fn take_fields_left(&mut self) -> bool {
+        std::mem::take(&mut self.reaping.has_left_fields)
     }
 
     /// Expires keys on nobody's behalf.
@@ -237,6 +244,8 @@ impl Delegate {
                 if let Ok(Answer::Committed(outputs)) = result {
                     self.reaping.removed +=
                         outputs.iter().filter(|(_, output)| *output != Output::Nil).count();
+                    self.reaping.has_left_fields |=
+                        outputs.iter().any(|(_, output)| *output == ExpiryOp::MORE_ARE_DUE);
                 }
             }
         }

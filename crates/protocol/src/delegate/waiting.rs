@@ -86,6 +86,15 @@ impl Job {
         self.parts[0].1.is_loose() && !self.is_script && units().nth(MAX_UNITS_SENT_APART).is_none()
     }
 
+    /// Whether a pipeline's units share it, and it is outdated again and again if they read hashes whose fields keep ending.
+    fn has_counted_fields_in_vain(&self) -> bool {
+        let mut steps = self.parts.iter().flat_map(|(_, part)| &part.steps);
+        self.outdated_at.is_some()
+            && self.unit_starts.is_some()
+            && !self.is_script
+            && steps.any(|step| step.op.on_fields() == Some(None))
+    }
+
     pub(super) fn is_urgent(&self) -> bool {
         self.parts[0].1.is_urgent
     }
@@ -116,6 +125,9 @@ impl Delegate {
                 self.reply(job, Err(Refusal::Blocked), cx)
             }
             Ok(_) if job.left_us(cx) == Some(0) => self.reply(job, Err(Refusal::Late), cx),
+            Ok(_) if job.has_counted_fields_in_vain() => {
+                self.reply(job, Ok(Answer::Stale(Box::default())), cx)
+            }
             Ok(hot_keys) => self.attempt(job, hot_keys, directory, cx),
             Err(Wait::Key(_)) if job.is_better_sent_apart() => {
                 self.reply(job, Ok(Answer::Stale(Box::default())), cx)

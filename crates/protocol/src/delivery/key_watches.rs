@@ -103,7 +103,7 @@ impl KeyWatches {
             if self.all.is_empty() {
                 return;
             } else if key.space == Space::Data {
-                let end_ms = record.as_ref().map_or(Some(0), |record| record.deadline_ms);
+                let end_ms = record.as_ref().map_or(Some(0), |record| record.end_ms());
                 self.on_seen(key, (record.is_some(), end_ms), clock, cx);
             } else if key.space == Space::All {
                 self.unnoted_ms = Some(0);

@@ -101,6 +101,8 @@ pub(super) struct Timers {
 pub(super) struct DatingRecord {
     /// What the other shards have said, once it is locked everywhere.
     pub others: Option<Dating>,
+    /// Its part reads fields with deadlines, and so may find one gone that has not been deleted.
+    pub reads_fields: bool,
     /// The time that a script expects, if it held its locks on all shards no later. That will be its date.
     pub awaited_ms: Option<u64>,
     /// A time of the shard that is not after the moment at which it takes effect.

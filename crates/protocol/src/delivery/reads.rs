@@ -1,4 +1,4 @@
-//! Reads of one shard, which write nothing to the log.
+//! Reads of one shard, which have no place in the log.
 //!
 //! A transaction can be acknowledged to its client as soon as this shard has voted on it, before the leader learns the
 //! outcome. So a read is evaluated at an instant when no writer of its keys has a vote out. If one has, the read takes
@@ -17,6 +17,9 @@
 //! leader goes on learning outcomes from other shards, so its data may be a state that never existed. Only a **settled** read may be
 //! left to its client's [witnesses](skein_multicast::Tally), who speak in any order.
 //!
+//! A read that finds a hash's field gone before it has been deleted shows that the time has passed. It waits until the committed log shows
+//! that too, for a new leader's time may lag. That is the only reason for which a read adds an entry.
+//!
 //! A part of an [optimistic read](skein_multicast::WriteHistory) of several shards is served alike, but fails where another would wait.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -27,7 +30,7 @@ use skein_multicast::Since;
 
 use super::flow::{Backpressure, Objection, PartCosts};
 use super::overlay::Located;
-use super::{Env, LockId, Overlay, Owner, Reader, Throttle, Timekeeper, queues};
+use super::{Entry, Env, LockId, Overlay, Owner, Reader, Throttle, Timekeeper, queues};
 use crate::context::Context;
 use crate::{Index, Mark, Message, Notice, PreparedPart, Request, TxnId, Watermark};
 
@@ -44,6 +47,8 @@ pub(super) struct Reads {
     confirmed: Vec<Evaluated>,
     /// The size of the verdicts in both.
     answer_bytes: u64,
+    /// The last time that was logged for a read, and its block.
+    logged_time: (u64, Index),
 }
 
 #[derive(Clone, Debug)]
@@ -111,6 +116,17 @@ impl Reads {
             self.count_answer(read.bytes, throttle, env.cx);
             self.evaluated.push_back((env.group.leader().read_index.request(), read));
         }
+    }
+
+    /// A block by which the log shows that the shard's time has reached `time_ms`.
+    #[cold]
+    fn block_showing(&mut self, time_ms: u64, window: TokenWindow, env: &mut Env) -> Index {
+        if time_ms > self.logged_time.0 {
+            let index = env.log(Entry::Forget { horizons: Vec::new(), ended_everywhere: Vec::new(), window });
+            self.logged_time = (window.now_ms, index);
+            env.group.hurry();
+        }
+        self.logged_time.1
     }
 
     fn count_answer(&mut self, bytes: u64, throttle: &mut Throttle, cx: &Context) {
@@ -332,7 +348,9 @@ impl Reader<'_> {
         let mut is_behind = false;
         if let Some(given) = watermark {
             let watermark = watermark_of(self.overlay, self.timekeeper, env);
-            if view.has_changed() || earliest_ms.is_some() && run.true_until_ms <= present.now_ms {
+            let is_mistimed = run.true_since_ms > Some(given.time_ms)
+                || earliest_ms.is_some() && run.true_until_ms <= present.now_ms;
+            if view.has_changed() || is_mistimed {
                 env.cx.send(id.delegate, Notice::Changed { id, watermark, being_written: None });
                 return None;
             }
@@ -343,7 +361,8 @@ impl Reader<'_> {
         let verdict = run.verdict;
         let bytes = verdict.size_bytes() as u64;
         env.cx.tracer.on_evaluated(id, None, env.cx.monotonic_us);
-        let needs = view.rests_on();
+        let shown_ms = run.true_since_ms.filter(|&since_ms| since_ms > 0);
+        let needs = view.rests_on().max(shown_ms.map_or(0, |ms| self.reads.block_showing(ms, present, env)));
         Some(Evaluated { id, verdict, bytes, needs, is_settled, is_behind })
     }
 

@@ -76,17 +76,18 @@ impl KeySnapshot {
         let (mut walked, mut name_bytes, mut due_bytes) = (WalkResult::default(), 0, 0);
         let span = [walk.cursor.min(end), end].map(|cursor| SortPrefix(cursor * GRAIN));
         let next = self.0.scan_batch(span, rows, |name, value| {
-            if gone_ms.is_some_and(|gone_ms| encoding::end_ms(value) <= gone_ms) {
+            let end_ms = encoding::end_ms(value);
+            if gone_ms.is_some_and(|gone_ms| end_ms <= gone_ms) {
                 return Ok(true);
             }
-            if encoding::deadline_ms(value) <= now_ms {
+            if end_ms <= now_ms {
                 walked.due.push(name.into());
                 due_bytes += name.len() + value.len();
                 return Ok(walked.due.len() < MAX_DUE && due_bytes < MAX_DUE_BYTES);
             }
             walked.count += 1;
             if walk.names_wanted.is_some() {
-                let deadline_ms = Some(encoding::deadline_ms(value)).filter(|&at_ms| at_ms < u64::MAX);
+                let deadline_ms = Some(end_ms).filter(|&at_ms| at_ms < u64::MAX);
                 walked.deadlines_ms.extend(deadline_ms.map(|at_ms| (walked.keys.len(), at_ms)));
                 walked
                     .keys

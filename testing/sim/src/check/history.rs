@@ -233,7 +233,10 @@ impl History {
         let instant = self.ran_ahead.get(&(id, decision.timestamp)).copied().unwrap_or(now);
         let expired = matches!(answer, Answer::TokenExpired | Answer::SentInFuture);
         let decided = Decided { instant, at_us: self.now_us, timestamp: decision.timestamp, expired };
-        if let (Some(call), Answer::Committed(outputs)) = (self.expiring.remove(&id), &answer) {
+        let expiry = self.expiring.remove(&id);
+        let has_failed = expiry.is_some() && matches!(answer, Answer::Rejected(_));
+        ensure!(!has_failed, Invariant::Liveness, "the expiry {id:?} gets {answer:?}");
+        if let (Some(call), Answer::Committed(outputs)) = (expiry, &answer) {
             self.expiries.push(Call { answered: now, decided: Some(decided), ..call }.as_deletion(outputs));
             return Ok(());
         }

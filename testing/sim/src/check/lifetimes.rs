@@ -99,7 +99,7 @@ impl Lifetimes {
     pub fn on_stored(&mut self, shard: ShardId, writes: &[Write]) {
         for (key, record) in writes.iter().filter(|(key, _)| key.space == Space::Data) {
             let Some(record) = record else { continue };
-            let Some(at_ms) = record.deadline_ms else { continue };
+            let Some(at_ms) = record.end_ms() else { continue };
             // A replica that lags may store the copy of an earlier move again.
             let latest_ms =
                 self.deadlines_ms.entry((key.clone(), record.version)).or_default().entry(shard).or_default();

@@ -5,11 +5,12 @@
 //! - `tcp` is one connection, with the ways in which a client can leave it.
 //! - `frontend` hosts one node's frontend, as a server's thread does.
 //! - `workload` draws clients and faults from a seed, `requests` is what they say, and `audit` checks what the clients were told.
-//! - `queues` is another workload, whose clients block. Both have the same `faults`.
+//! - `queues` is another workload, whose clients block, and `holds` one in which fields of hashes end. All have the same `faults`.
 
 mod audit;
 mod faults;
 mod frontend;
+pub(crate) mod holds;
 pub(crate) mod queues;
 mod requests;
 mod tcp;

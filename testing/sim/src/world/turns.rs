@@ -334,9 +334,7 @@ impl World {
             }
             Input::Walk(chunk @ ScanChunk { snapshot: Some((taker, gone_ms)), .. }) => {
                 if let Some(Some(data)) = process.key_snapshots.get_mut(&taker) {
-                    data.retain(|_, record| {
-                        record.deadline_ms.is_none_or(|deadline_ms| deadline_ms > gone_ms)
-                    });
+                    data.retain(|_, record| record.end_ms().is_none_or(|end_ms| end_ms > gone_ms));
                     replica.handle_walked(&chunk, read_chunk(&chunk, data));
                 }
             }

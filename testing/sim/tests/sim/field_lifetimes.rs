@@ -2,7 +2,8 @@
 
 use skein_data::{Level, slot_of};
 use skein_protocol::{MoveOrder, Settings};
-use skein_sim::sessions::Sessions;
+use skein_sim::sessions::{Connection, Sessions};
+use skein_sim::world::Device;
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
@@ -21,10 +22,24 @@ impl Stage {
         Ok(self.sessions.run(&mut self.cluster.world, ms * 1_000)?)
     }
 
-    /// The reply to the last command.
-    fn ask(&mut self, commands: &str) -> TestResult<String> {
+    fn send(&mut self, commands: &str) -> TestResult<Connection> {
         let connection = self.sessions.connect(&self.cluster.world, node("s2c")?);
         self.sessions.send(connection, &format!("{commands} ; ").replace(" ; ", "\r\n"));
+        Ok(connection)
+    }
+
+    /// Gives each of these hashes a field that ends in every millisecond, for three seconds from now.
+    fn crowd(&mut self, hashes: &[&str]) -> TestResult {
+        for hash in hashes {
+            let hold = |ms| format!("HSETEX {hash} PX {ms} FIELDS 1 {ms} 1 ; ");
+            self.ask(&format!("MULTI ; {}EXEC", String::from_iter((1_000..4_000).map(hold))))?;
+        }
+        self.run(1_000)
+    }
+
+    /// The reply to the last command.
+    fn ask(&mut self, commands: &str) -> TestResult<String> {
+        let connection = self.send(commands)?;
         for _ in 0..10_000 {
             if let Some(reply) = self.sessions.replies(connection).get(commands.matches(" ; ").count()) {
                 return Ok(reply.text.clone());
@@ -113,10 +128,7 @@ fn scripts_and_blocks_read_and_give_lifetimes_on_several_shards() -> TestResult 
 #[test]
 fn a_hash_in_which_a_field_ends_every_millisecond_is_still_served() -> TestResult {
     let mut stage = Stage::at(Level::NEWEST)?;
-    let holds =
-        String::from_iter((1_000..4_000).map(|ms| format!("HSETEX {{b}}h PX {ms} FIELDS 1 {ms} 1 ; ")));
-    stage.ask(&format!("MULTI ; {holds}EXEC"))?;
-    stage.run(1_000)?;
+    stage.crowd(&["{b}h"])?;
     let began_us = stage.cluster.world.now_us();
     for _ in 0..10 {
         stage.expect_in("HLEN {b}h", 1..=3_000)?;
@@ -126,7 +138,7 @@ fn a_hash_in_which_a_field_ends_every_millisecond_is_still_served() -> TestResul
 }
 
 #[test]
-fn a_copy_has_the_fields_that_wait_for_their_crowd() -> TestResult {
+fn a_copy_has_just_the_fields_that_have_not_ended() -> TestResult {
     let mut stage = Stage::at(Level::NEWEST)?;
     let hold = |field| format!("HSETEX {{b}}h PX {} FIELDS 1 {field} 1 ; ", 100 + 15 * field);
     stage.ask(&format!("MULTI ; HSET {{b}}h stays 1 ; {}EXEC", String::from_iter((0..40).map(hold))))?;
@@ -136,6 +148,155 @@ fn a_copy_has_the_fields_that_wait_for_their_crowd() -> TestResult {
         ensure(ends.len() > 3 && ends[0] == ends[2], "the copy has another size")?;
     }
     Ok(())
+}
+
+#[test]
+fn such_hashes_are_counted_in_a_pipeline_beside_a_lifetime_and_among_all_keys() -> TestResult {
+    let mut stage = Stage::at(Level::NEWEST)?;
+    stage.crowd(&["{b}h", "{c}h"])?;
+    stage.expect("SET {a}wallet 1 EX 99", "+OK")?;
+    let began_us = stage.cluster.world.now_us();
+    stage.expect_in("HLEN {b}h ; HLEN {c}h ; HLEN {b}h ; HLEN {c}h", 1_000..=3_000)?;
+    stage.expect_in("MULTI ; HLEN {b}h ; INCR {a}wallet ; EXEC", 1_000..=3_000)?;
+    stage.expect("DBSIZE", ":3")?;
+    ensure(stage.cluster.world.now_us() - began_us < 600_000, "they were starved")
+}
+
+#[test]
+fn a_crowd_has_just_the_fields_that_the_lifetime_of_a_key_beside_it_allows() -> TestResult {
+    let mut stage = Stage::at(Level::NEWEST)?;
+    let holds = String::from_iter((1..=900).map(|ms| format!("HSETEX {{b}}h PX {ms} FIELDS 1 {ms} 1 ; ")));
+    stage.ask(&format!("MULTI ; {holds}SET {{b}}key 1 PX 900 ; EXEC"))?;
+    for _ in 0..20 {
+        let reply = stage.ask("MULTI ; HLEN {b}h ; PTTL {b}key ; EXEC")?;
+        let words = Vec::from_iter(reply.split(' '));
+        ensure(words.len() == 3 && words[1] == words[2], &reply)?;
+    }
+    Ok(())
+}
+
+/// A new leader's time can be as early as the last one in the log.
+#[test]
+fn nobody_is_told_that_a_field_is_gone_before_the_log_shows_that_time() -> TestResult {
+    let script = "EVAL \"return redis.call('EXISTS', '{b}h') == 1 and redis.call('HLEN', '{b}h') - 1\" 0";
+    for read in ["HEXISTS {b}h f", script] {
+        let mut stage = Stage::at(Level::NEWEST)?;
+        stage.expect("HSET {b}h stays 1 ; HSETEX {b}h PX 60 FIELDS 1 f 1", ":1")?;
+        for name in ["s0a", "s0b", "s0c"] {
+            stage.cluster.world.stall(node(name)?, Device::Log, 150_000);
+        }
+        stage.run(60)?;
+        let [of_ended, of_other] = [stage.send(read)?, stage.send("HEXISTS {b}h stays")?];
+        stage.run(60)?;
+        let counts = [of_ended, of_other].map(|it| stage.sessions.replies(it).len());
+        ensure(counts == [0, 1], (read, counts))?;
+        stage.run(100)?;
+        ensure(stage.sessions.replies(of_ended).iter().map(|it| &it.text).eq([":0"]), read)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_read_of_two_shards_does_not_find_a_field_gone_beside_a_key_that_ends_before_it() -> TestResult {
+    let (mut stage, read) = (Stage::at(Level::NEWEST)?, "MULTI ; EXISTS {c}key ; HEXISTS {b}h f ; EXEC");
+    stage.ask("MULTI ; HSET {b}h stays 1 ; SET {c}key 1 PX 300 ; HSETEX {b}h PX 320 FIELDS 1 f 1 ; EXEC")?;
+    stage.expect(read, "*2 :1 :1")?;
+    let left_ms: u64 = stage.ask("PTTL {c}key")?[1..].parse()?;
+    stage.run(left_ms - 30)?;
+    stage.cluster.world.pause(node("s0a")?, 60_000);
+    stage.expect(read, "*2 :0 :0")
+}
+
+#[test]
+fn a_write_finds_an_ended_field_gone_and_its_key_too_if_no_other_is_left() -> TestResult {
+    for (commands, expected) in [
+        ("HSETNX {b}h f 2", ":1"),
+        ("HPERSIST {b}h FIELDS 1 f", "*1 :-2"),
+        ("MULTI ; HDEL {b}h stays ; HSET {b}h new 1 ; TTL {b}h ; EXEC", "*3 :1 :1 :-1"),
+        ("MULTI ; EXPIRE {b}h 50 ; HDEL {b}h stays ; EXISTS {b}h ; EXEC", "*3 :1 :1 :0"),
+    ] {
+        let mut stage = Stage::at(Level::NEWEST)?;
+        stage.expect("HSET {b}h stays 1 ; HSETEX {b}h PX 1 FIELDS 1 f 1 ; EXPIRE {b}h 99", ":1")?;
+        stage.expect(commands, expected)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_watch_fails_if_a_field_ends_after_it_and_not_if_one_had_ended_before() -> TestResult {
+    for (lifetime_ms, expected) in [(80, "*-1"), (1, "*1 :1")] {
+        let mut stage = Stage::at(Level::NEWEST)?;
+        stage.expect(&format!("HSET {{b}}h stays 1 ; HSETEX {{b}}h PX {lifetime_ms} FIELDS 1 f 1"), ":1")?;
+        let connection = stage.send("WATCH {b}h")?;
+        stage.run(80)?;
+        stage.sessions.send(connection, "MULTI\r\nINCR {b}n\r\nEXEC\r\n");
+        stage.run(100)?;
+        let replies = stage.sessions.replies(connection);
+        ensure(replies.len() == 4 && replies[3].text == expected, replies)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_deadline_that_a_script_of_several_shards_gives_a_field_is_the_one_that_it_has_seen() -> TestResult {
+    let mut stage = Stage::at(Level::NEWEST)?;
+    stage.expect(HOLDS, ":1")?;
+    let seen = stage.ask(
+        "EVAL \"redis.call('HPEXPIRE', '{b}h', 9000 + redis.call('INCR', '{c}n'), 'FIELDS', 1, 'second') \
+         return redis.call('HPEXPIRETIME', '{b}h', 'FIELDS', 1, 'second')[1]\" 0",
+    )?;
+    let seen_ms: i64 = seen.trim_start_matches(':').parse()?;
+    stage.expect_in("HPEXPIRETIME {b}h FIELDS 1 second", seen_ms - 2..=seen_ms + 2)
+}
+
+#[test]
+fn fields_that_one_step_has_no_room_for_are_removed_without_a_pause() -> TestResult {
+    let mut stage = Stage::at(Level::NEWEST)?;
+    let subscriber = stage.send("SUBSCRIBE __keyevent@0__:hexpired")?;
+    let fields = |first| String::from_iter((first..first + 2_000).map(|n| format!(" {n} 1")));
+    let holds = [0, 2_000, 4_000].map(|n| format!("HSETEX {{b}}h PXAT AT FIELDS 2000{}", fields(n)));
+    let at_ms = stage.ask("HSET {b}h stays 1 ; SET {b} 1 PX 2000 ; PEXPIRETIME {b}")?;
+    stage.expect(&holds.join(" ; ").replace(" AT ", &format!(" {} ", &at_ms[1..])), ":1")?;
+    stage.run(5_000)?;
+    let times_us = Vec::from_iter(stage.sessions.replies(subscriber)[1..].iter().map(|reply| reply.at_us));
+    ensure(times_us.len() > 2 && times_us[times_us.len() - 1] - times_us[0] < 400_000, times_us)
+}
+
+#[test]
+fn no_removal_costs_more_than_a_transaction_may() -> TestResult {
+    // Each of these takes a record that is named after the key, or is large itself.
+    for (key_bytes, name_bytes, value_bytes) in [(4_096, 150, 1), (1, 1, 20_000)] {
+        let (mut stage, key) = (Stage::at(Level::NEWEST)?, "h".repeat(key_bytes));
+        let at_ms = stage.ask(&format!("HSET {key} stays 1 ; SET k 1 PX 6000 ; PEXPIRETIME k"))?;
+        for first in (0..1_800).step_by(50) {
+            let words = format!("string.rep('0', {name_bytes}) .. n, string.rep('v', {value_bytes})");
+            let hold =
+                format!("redis.call('HSETEX', KEYS[1], 'PXAT', '{}', 'FIELDS', 1, {words})", &at_ms[1..]);
+            stage.expect(&format!("EVAL \"for n = {first}, {first} + 49 do {hold} end\" 1 {key}"), "$-1")?;
+        }
+        stage.expect(&format!("HLEN {key}"), ":1801")?;
+        stage.run(8_000)?;
+        stage.expect(&format!("HSETNX {key} {}999 1", "0".repeat(name_bytes)), ":1")?;
+    }
+    Ok(())
+}
+
+fn play(seeds: impl Iterator<Item = u64>) -> TestResult {
+    for seed in seeds {
+        let violation = skein_sim::run_holds(seed).violation;
+        ensure(violation.is_none(), (seed, violation))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn calm_runs_with_holds_show_real_time() -> TestResult {
+    play((0..40).step_by(4))
+}
+
+#[test]
+fn holds_end_once_through_moves_and_faults() -> TestResult {
+    play((0..12).filter(|seed| seed % 4 > 0))
 }
 
 #[test]

@@ -68,6 +68,49 @@ fn a_subscriber_hears_of_each_shards_keys_once_through_a_failover_and_a_move() -
 }
 
 #[test]
+fn a_key_that_is_deleted_while_its_slot_is_copied_is_announced_once() -> TestResult {
+    let mut stage = Stage::new()?;
+    let subscriber = stage.send("admin", "SUBSCRIBE __keyevent@0__:del")?;
+    let value = "v".repeat(1_000);
+    stage.send(
+        "admin",
+        &format!("MSET{}", String::from_iter((0..50).map(|n| format!(" {{b}}{n} {value}")))),
+    )?;
+    let (slot, leader) = (slot_of(b"b"), stage.cluster.world.leader(0).ok_or("no leader")?);
+    stage.cluster.world.move_slots(leader, MoveOrder { first: slot, last: slot, to: 1, bytes_per_s: 50_000 });
+    stage.sessions.run(&mut stage.cluster.world, 50_000)?;
+    stage.send("admin", "DEL {b}0")?;
+    stage.send("admin", "PING")?;
+    ensure(matches!(stage.cluster.world.move_results(), [Ok(_)]), "no move")?;
+    stage.expect(subscriber, &["__keyevent@0__:del {b}0"])
+}
+
+/// Nobody would hear those, since a shard is listened to only for its own slots. But they would crowd real messages out of its backlog.
+#[test]
+fn no_events_are_logged_for_the_rows_that_a_move_leaves_behind() -> TestResult {
+    let most_log_bytes = |subscription| -> TestResult<u64> {
+        let (mut stage, name, mut most) = (Stage::new()?, "k".repeat(2_000), 0);
+        stage.send("admin", subscription)?;
+        stage.send(
+            "admin",
+            &format!("MSET{}", String::from_iter((0..25).map(|n| format!(" {{b}}{name}{n} 1")))),
+        )?;
+        let (slot, leader) = (slot_of(b"b"), node("s0a")?);
+        stage
+            .cluster
+            .world
+            .move_slots(leader, MoveOrder { first: slot, last: slot, to: 1, bytes_per_s: u64::MAX });
+        for _ in 0..1_000 {
+            stage.sessions.run(&mut stage.cluster.world, 10_000)?;
+            most = most.max(stage.cluster.world.status(leader).ok_or("it is down")?.log_bytes);
+        }
+        ensure(matches!(stage.cluster.world.move_results(), [Ok(_)]), "no move").map(|()| most)
+    };
+    let [unheard, heard] = [most_log_bytes("PING")?, most_log_bytes("SUBSCRIBE __keyevent@0__:del")?];
+    ensure(heard < unheard + 10_000, (unheard, heard))
+}
+
+#[test]
 fn fields_that_end_are_announced_and_so_is_the_hash_that_they_empty() -> TestResult {
     let mut stage = Stage::new()?;
     let subscriber = stage.send("admin", "PSUBSCRIBE __keyspace@0__:*")?;

@@ -4,7 +4,7 @@
 //! If it still reaches its limit, parts that give lifetimes are abandoned like any overload, and their delegates slow down.
 //! So the number of keys that wait to be expired, now or later, can only shrink for as long as many are due.
 
-use skein_data::{ExpiryOp, Op, Part};
+use skein_data::{ExpiryOp, Op, Part, Step};
 
 use crate::Limits;
 
@@ -45,5 +45,25 @@ impl ExpiryDebt {
 /// At most how many entries it adds to the expiry index.
 fn lifetimes(part: &Part) -> usize {
     let gives = |op: &ExpiryOp| matches!(op, ExpiryOp::Set { deadline: Some(_), .. } | ExpiryOp::Limit(..));
-    part.steps.iter().filter(|step| matches!(&step.op, Op::Expiry(op) if gives(op))).count()
+    let mut last_hash = None;
+    // A hash has one for all its fields.
+    let adds = |step: &&Step| match &step.op {
+        Op::Expiry(op) => gives(op),
+        Op::FieldExpiry(on) => {
+            gives(&on.1) && last_hash.replace(step.key.clone()).as_ref() != Some(&step.key)
+        }
+        _ => false,
+    };
+    part.steps.iter().filter(adds).count()
+}
+
+#[test]
+fn a_hash_whose_fields_get_lifetimes_counts_once() {
+    use skein_data::{Deadline, ExpireIf, Key};
+    let step = |(key, field): (&str, &str)| {
+        let op = ExpiryOp::Limit(Deadline::In(1), ExpireIf::default()).on_field(field.into());
+        Step { position: 0, key: Key::data(key), op }
+    };
+    let steps = [("a", "f"), ("a", "g"), ("b", "f")].map(step).into();
+    assert_eq!(lifetimes(&Part { steps, ..Part::default() }), 2);
 }
