@@ -35,6 +35,10 @@ const MAX_RUN: usize = 32;
 /// A delivery is warmed this many before it joins a run.
 const WARMED_AHEAD: usize = 6;
 
+/// The replay after a start or a snapshot has ended once this many jobs in a row have had fewer deliveries than that.
+const SMALL_JOBS_AFTER_REPLAY: usize = 16;
+const SMALL_JOB: usize = 512;
+
 /// Small entries can make large writes. This bounds the memory that they take.
 const DIRTY_BYTES: u64 = 128 << 20;
 
@@ -101,6 +105,8 @@ struct Applier<'a> {
     jobs: &'a mpsc::Receiver<Job>,
     /// Jobs that were taken from `jobs` in the search for a snapshot. They come first.
     deferred: VecDeque<Job>,
+    /// How many small jobs it has had in a row. It counts no further once the replay has ended.
+    small_jobs: usize,
 }
 
 pub(super) fn run(
@@ -120,6 +126,7 @@ pub(super) fn run(
         force_apply,
         jobs,
         deferred: VecDeque::new(),
+        small_jobs: 0,
     };
     while let Ok(first) = jobs.recv() {
         applier.run_job(first);
@@ -149,6 +156,9 @@ impl Applier<'_> {
                 let (node, was_dirty) = (&self.store.node, self.writer.dirty_bytes() > DIRTY_BYTES);
                 node.state().transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
                 let began_us = node.now_us();
+                if self.small_jobs < SMALL_JOBS_AFTER_REPLAY {
+                    self.preload(&deliveries);
+                }
                 let Some(flushed) = self.apply(&deliveries) else { return };
                 self.store.applied.store(index, Release);
                 self.recorder.end(stretch.as_deref());
@@ -164,6 +174,16 @@ impl Applier<'_> {
             }
             Job::Install(staged) => _ = self.install(staged),
         }
+    }
+
+    /// Has many threads look up the keys of these deliveries.
+    fn preload(&mut self, deliveries: &[Delivery]) {
+        self.small_jobs = if deliveries.len() < SMALL_JOB { self.small_jobs + 1 } else { 0 };
+        let mut keys = Vec::new();
+        for part in deliveries.iter().map(|delivery| delivery.proposed.part.unpack()) {
+            keys.extend(part.lookups().map(|(_, key)| key.clone()));
+        }
+        self.store.reader.preload(keys);
     }
 
     /// Returns whether one of the deliveries removed all keys, or `None` if a snapshot has replaced the store meanwhile.
@@ -316,6 +336,7 @@ impl Applier<'_> {
         };
         if is_installed {
             self.recorder.forget();
+            self.small_jobs = 0;
         }
         node.state().space.install_failed.store(!is_installed, Relaxed);
         node.post(Event::Snapshot(is_installed.then_some(checkpoint)));

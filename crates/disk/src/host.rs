@@ -7,8 +7,8 @@ use std::time::Duration;
 use skein_data::{Due, Exported, WalkResult};
 use skein_env::thread;
 use skein_protocol::{
-    Checkpoint, Fetched, Index, Input, Message, NodeId, Origin, Prepared, Receipt, Refusal, Replica,
-    ScanChunk, Status, Ticket,
+    Block, Checkpoint, Command, Fetched, Index, Input, Message, NodeId, Origin, Prepared, Receipt, Refusal,
+    Replica, ScanChunk, SpoolRead, Status, Ticket,
 };
 use skein_storage::Error;
 
@@ -120,6 +120,8 @@ pub enum Event {
     Skip(Vec<String>),
     /// A snapshot has been installed, or its transfer has failed.
     Snapshot(Option<Checkpoint>),
+    /// The spool has these blocks for a read.
+    Unspooled(SpoolRead, Vec<Block>),
     /// A peer's message whose keys have been fetched from the disk.
     Prefetched(NodeId, Message),
     /// Records that the leader had missed.
@@ -152,6 +154,7 @@ impl Event {
             Self::ReadsStuck(are_stuck) => replica.set_reads_stuck(are_stuck),
             Self::Skip(ids) => replica.skip(ids),
             Self::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
+            Self::Unspooled(read, blocks) => replica.command(Command::Unspooled(read, blocks)),
             Self::Prefetched(from, message) => replica.handle(Input::Message(from, message)),
             Self::Fetched(fetched) => replica.handle_fetched(*fetched),
             Self::Due { due, has_deadlines } => replica.handle_due(due, has_deadlines),

@@ -27,6 +27,7 @@ mod replace;
 mod scanner;
 mod snapshot;
 mod space;
+mod spooler;
 mod state;
 mod store;
 
@@ -46,6 +47,7 @@ pub use self::mismatch::ForceApply;
 pub use self::prefetcher::Prefetcher;
 use self::recorder::Recorder;
 use self::scanner::Scan;
+use self::spooler::Spooler;
 pub use self::state::{DiskSpace, DiskState, RepairState};
 use self::store::Store;
 
@@ -62,6 +64,7 @@ pub struct Disk {
     snapshot_failures: Arc<fetch::Failures>,
     fetches: mpsc::Sender<Fetch>,
     misses: Misses,
+    spooler: Spooler,
 }
 
 impl View for Disk {
@@ -139,6 +142,7 @@ impl Disk {
         Ok(Self {
             fetches: fetcher::start(&store)?,
             misses: Misses::default(),
+            spooler: Spooler::default(),
             store,
             dir: dir.clone(),
             saves,
@@ -173,6 +177,7 @@ impl Disk {
             Effect::FetchSnapshot { from, origin, beyond, goal, tail, is_complete } => {
                 self.fetch_snapshot(snapshot::Request { from, origin, beyond, goal, tail, is_complete });
             }
+            Effect::Spool(job) => self.spooler.give(job, &self.store, &self.dir),
             Effect::FindDue { after, now_ms, most } => self.find_due(Scan::FindDue { after, now_ms, most }),
             Effect::Fetch(fetch) => self.fetches.send(*fetch).expect("the fetchers outlive the event loop"),
             Effect::Walk(leg) => drop(self.scans.try_send(Scan::Walk(leg))),

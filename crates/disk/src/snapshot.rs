@@ -5,6 +5,8 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use skein_env::thread;
+use skein_env::time::{Duration, Instant};
 use skein_protocol::{History, NodeId, Origin, Position};
 use skein_storage::{Error, Reader, StagedSnapshot};
 
@@ -13,6 +15,11 @@ use crate::host::{Host, Stream, Transfer};
 
 /// Fast enough to rebuild a replica in minutes, and slow enough to leave the disks to the log.
 pub(super) const BYTES_PER_S: u64 = 200 << 20;
+
+/// A transfer that has broken is tried again at this interval, and is given up after this part, as a divisor, of the time that it has
+/// taken. For 33 GB that lets its sender reboot.
+const RESUME_AFTER: Duration = Duration::from_millis(100);
+const PATIENCE_SHARE: u32 = 8;
 
 /// The fields of an [`Effect::FetchSnapshot`](skein_protocol::Effect::FetchSnapshot).
 pub(super) struct Request {
@@ -24,14 +31,28 @@ pub(super) struct Request {
     pub is_complete: bool,
 }
 
+/// Another peer has other tables, so a transfer that breaks is resumed with the same one for a while.
 pub(super) fn stage(
     node: &Arc<dyn Host>,
     reader: &Reader,
     from: NodeId,
     origin: Option<Origin>,
 ) -> Result<StagedSnapshot, Error> {
-    let local_tables = reader.local_tables();
-    reader.stage(ask(node, from, origin, local_tables.checksums())?, local_tables)
+    let (mut local_tables, began, mut last_table_at) = (reader.local_tables(), Instant::now(), None);
+    loop {
+        let staged = ask(node, from, origin, local_tables.checksums()).and_then(|stream| {
+            reader.stage_into(stream, &mut local_tables, || last_table_at = Some(Instant::now()))
+        });
+        let is_worth_waiting =
+            |at: Instant| at.elapsed() < RESUME_AFTER + at.duration_since(began) / PATIENCE_SHARE;
+        match staged {
+            Err(error @ Error::Transfer(_)) if last_table_at.is_some_and(is_worth_waiting) => {
+                tracing::debug!("goes on with the snapshot after this: {error}");
+                thread::sleep(RESUME_AFTER);
+            }
+            staged => return staged,
+        }
+    }
 }
 
 /// Asks a peer for its snapshot, without the tables that are `already_held`.

@@ -70,6 +70,7 @@ pub(super) fn run(node: &Arc<dyn Host>, mut reserve: Reserve, store: &Reader) {
         store.set_reclaiming(full_at.is_some());
         is_reclaiming.store(full_at.is_some(), Relaxed);
         log_allowance_bytes.store(reserve.log_allowance_bytes(), Relaxed);
+        node.state().space.spare_bytes.store(reserve.change_log_bytes(), Relaxed);
         if let Some(changes) = node.state().changes.get() {
             changes.trim(node.state().keep_changes_ms.load(Relaxed), reserve.change_log_bytes());
         }

@@ -62,6 +62,8 @@ pub struct DiskSpace {
     pub(crate) is_reclaiming: AtomicBool,
     /// How much the log may write between two checkpoints; 0 before the first review.
     pub(crate) log_allowance_bytes: AtomicU64,
+    /// How much the disk can spare for the spool.
+    pub(crate) spare_bytes: AtomicU64,
     /// The log has found no room.
     pub(crate) write_failed: AtomicBool,
     /// The last snapshot that was copied found no room to be installed.

@@ -8,8 +8,8 @@ use skein_data::{
 };
 
 use crate::{
-    Ballot, Checkpoint, Delivery, Destinations, DiskLoss, Fetch, History, Index, LogRegression, Message,
-    MoveError, MoveReport, NodeId, Origin, Outcome, Position, Refusal, Save, Stretch, TxnId,
+    Ballot, Block, Checkpoint, Delivery, Destinations, DiskLoss, Fetch, History, Index, LogRegression,
+    Message, MoveError, MoveReport, NodeId, Origin, Outcome, Position, Refusal, Save, Stretch, TxnId,
 };
 
 /// The host's name for a client's request.
@@ -69,6 +69,8 @@ pub enum Effect {
         /// Whether its disk is [complete](crate::HardState::complete). If not, no quorum counts on what it holds.
         is_complete: bool,
     },
+    /// Work on the **spool**, which holds blocks that have left the log. The host may lose any of them at any time.
+    Spool(SpoolJob),
     /// Read the store's expiry index, then call [`handle_due`](crate::Replica::handle_due).
     FindDue {
         /// The last entry of the search that this one continues. It may leave out a few with the same deadline.
@@ -92,6 +94,31 @@ pub enum Effect {
     Reply(Ticket, Result<Answer, Refusal>),
     /// Something to log or to check.
     Report(Event),
+}
+
+/// What an [`Effect::Spool`] asks for.
+#[derive(Clone, Debug)]
+pub enum SpoolJob {
+    /// Add these blocks.
+    Append {
+        /// The block before them. The spool has no later one.
+        after: Index,
+        /// About as many as fit in a message.
+        blocks: Vec<Block>,
+    },
+    /// Answer with [`Command::Unspooled`](crate::Command::Unspooled).
+    Read(SpoolRead),
+    /// Drop all its blocks.
+    Close,
+}
+
+/// A peer's fetch of blocks that are in the spool.
+#[derive(Clone, Copy, Debug)]
+pub struct SpoolRead {
+    /// The block before them.
+    pub after: Position,
+    pub(crate) peer: NodeId,
+    pub(crate) nonce: Option<u64>,
 }
 
 /// One bounded chunk of a walk, on this replica's store.

@@ -55,7 +55,7 @@ mod waiters;
 mod warming;
 
 pub use admission::{Admission, TURN_REQUESTS};
-pub use effect::{Effect, Event, Heard, ScanChunk, Ticket};
+pub use effect::{Effect, Event, Heard, ScanChunk, SpoolJob, SpoolRead, Ticket};
 pub use fetch::{Fetch, Fetched};
 pub use geography::{Geography, Location};
 pub use group::Finding;

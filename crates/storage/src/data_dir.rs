@@ -226,6 +226,11 @@ impl DataDir {
         crate::ChangeLog::open(self.path.join(crate::change_log::FOLDER))
     }
 
+    /// Makes an empty spool on the log's disk.
+    pub fn spool(&self) -> Result<crate::Spool, Error> {
+        crate::Spool::create(&self.path.join(LOG))
+    }
+
     /// Its reserve of disk space.
     pub fn reserve(&self) -> crate::Reserve {
         crate::Reserve::new(&self.path)

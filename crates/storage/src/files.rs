@@ -223,15 +223,18 @@ pub(crate) fn remove_tree(folder: &Path) -> Result<(), Error> {
     fs::remove_dir_all(folder).at(folder)
 }
 
-/// Frees a file's blocks a few at a time. A file system that tells the disk of freed blocks holds up every
-/// other request meanwhile.
 fn unlink_and_shrink(path: &Path) -> io::Result<()> {
     let file = File::options().write(true).open(path)?;
     let metadata = file.metadata()?;
     // First, for by the end the path may be another file's.
     fs::remove_file(path)?;
     // A second link is somebody's backup.
-    let mut bytes = if metadata.nlink() == 1 { metadata.len() } else { 0 };
+    shrink(&file, if metadata.nlink() == 1 { metadata.len() } else { 0 })
+}
+
+/// Frees most of the blocks of a file of this size, a few at a time. A file system that tells the disk of freed blocks holds up every
+/// other request meanwhile.
+pub(crate) fn shrink(file: &File, mut bytes: u64) -> io::Result<()> {
     while bytes > SHRINK_STEP_BYTES {
         bytes -= SHRINK_STEP_BYTES;
         let start = Instant::now();

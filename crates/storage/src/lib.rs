@@ -38,6 +38,7 @@ mod log;
 mod parallel;
 mod quarantine;
 mod reserve;
+mod spool;
 mod store;
 mod strays;
 
@@ -48,6 +49,7 @@ pub use identity::{IDENTITY, format};
 pub use log::Log;
 pub use quarantine::{Quarantine, Quarantined};
 pub use reserve::Reserve;
+pub use spool::Spool;
 pub use store::{
     Census, Direction, FlushSize, Growth, KeySnapshot, LocalTables, MAX_PATCH_BYTES, Pinned, Reader, Repairs,
     Skipped, StagedSnapshot, Upbringing, Writer, last_filter_word, parity_counterpart,

@@ -22,6 +22,8 @@ const CYCLE: usize = 52;
 /// Gives a node the history of `skein bench --history`, several times as fast as that loads it.
 ///
 /// Start a new cluster, stop it once it is healthy, and run this for every node with the same options. Nothing checks that you did.
+///
+/// The rows are not in the log. So wipe or replace no node until the log has been trimmed, for it would replay that and lack them.
 #[derive(Parser)]
 #[command(name = "skein-grow", version)]
 struct Args {

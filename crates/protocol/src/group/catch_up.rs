@@ -3,10 +3,13 @@
 //! The one that lags pulls, a message at a time, so it sets its own pace. If the blocks that it needs are
 //! gone, its host copies a snapshot of a peer's store, and the pulling goes on from there. Any peer's snapshot will do, if
 //! it is of the [same history](super::divergence). The one whose log is pulled is asked first, and after a failure the next in turn.
+//! That peer [keeps the log](super::retention) for as long as the copy takes.
 
 use super::{Group, Phase};
 use crate::context::Context;
-use crate::{Block, Effect, GroupMessage, History, Index, Mark, NodeId, Position};
+use crate::{
+    Append, Block, Effect, GroupMessage, History, Index, Mark, NodeId, Position, SpoolJob, SpoolRead,
+};
 
 impl Group {
     /// Asks for the blocks after this log's end, or else after `shared`.
@@ -42,27 +45,38 @@ impl Group {
             }
             return;
         }
-        let answer = match (after.into_iter().find(|&position| self.log.holds(position)), nonce) {
-            (Some(after), None) => GroupMessage::Append(Box::new(self.append_after(from, after, cx))),
+        let is_spooled =
+            |at: &Position| self.retention.spooled.contains(&at.index) && self.log.history().holds(*at);
+        let mut needs_snapshot = false;
+        match (after.into_iter().find(|at| self.log.holds(*at) || is_spooled(at)), nonce) {
+            (Some(after), _) if !self.log.holds(after) => {
+                cx.emit(Effect::Spool(SpoolJob::Read(SpoolRead { after, peer: from, nonce })))
+            }
+            (Some(after), None) => {
+                let append = self.append_after(from, after, cx);
+                cx.send(from, GroupMessage::Append(Box::new(append)))
+            }
             (Some(after), Some(nonce)) => {
-                let blocks = self.log.blocks_after(after.index, cx.settings.limits.block_bytes);
-                GroupMessage::Blocks { nonce, after, blocks, tail: self.log.tail(), commit: self.commit }
+                let (blocks, tail) =
+                    (self.log.blocks_after(after.index, cx.settings.limits.block_bytes), self.log.tail());
+                cx.send(from, GroupMessage::Blocks { nonce, after, blocks, tail, commit: self.commit })
             }
             (None, _) if after[1].index < self.log.base().index => {
-                GroupMessage::TooFarBehind { base: self.log.base(), committed: self.committed_history() }
+                needs_snapshot = true;
+                cx.send(
+                    from,
+                    GroupMessage::TooFarBehind { base: self.log.base(), committed: self.committed_history() },
+                )
             }
             (None, _) => return,
-        };
+        }
         // Keep the log until the peer has caught up. What accumulates during a long snapshot copy takes a while to
         // fetch, and if it were dropped meanwhile, the peer would need one snapshot after another.
-        // A learner goes on fetching after it has caught up.
-        let is_catching_up = from != cx.me || after[0].index < self.retention.checkpointed;
-        if (self.retention.is_serving_snapshot(cx) && is_catching_up)
-            || matches!(answer, GroupMessage::TooFarBehind { .. })
-        {
+        // A learner goes on fetching after it has caught up, and so may a follower.
+        let is_catching_up = after[0].index < self.retention.checkpointed;
+        if (self.retention.is_serving_snapshot(cx) && is_catching_up) || needs_snapshot {
             self.retention.serving_snapshot_until_us = cx.now_us + 4 * cx.timing.quorum_us;
         }
-        cx.send(from, answer);
     }
 
     /// Takes blocks from a more recent log, and returns how far the two are now known to match.
@@ -87,6 +101,11 @@ impl Group {
         goal: History,
         cx: &mut Context,
     ) {
+        if let Phase::Recovering(recovery) = &mut self.phase
+            && self.awaiting_snapshot
+        {
+            recovery.on_too_far_behind(from, goal.end(), &self.hard, self.log.tail());
+        }
         if self.awaiting_snapshot || self.leads_or_campaigns() {
             return;
         }
@@ -143,5 +162,23 @@ impl Group {
         }
         self.commit = self.commit.max(position.index);
         self.retention.on_checkpointed(position.index);
+    }
+}
+
+impl SpoolRead {
+    /// Answers the fetch that has waited for these blocks. If they are lost, the peer's next fetch is told to copy a snapshot.
+    pub(crate) fn answer(self, blocks: Vec<Block>, group: &mut Group, cx: &mut Context) {
+        let (Self { after, peer, nonce }, tail) = (self, group.log.tail());
+        match nonce {
+            _ if blocks.is_empty() => group.retention.on_spool_lacks(after.index),
+            Some(nonce) => {
+                cx.send(peer, GroupMessage::Blocks { nonce, after, blocks, tail, commit: group.commit })
+            }
+            None if group.start().is_some() => {
+                let append = Append { after, blocks, ..group.append_after(peer, tail, cx) };
+                cx.send(peer, GroupMessage::Append(Box::new(append)))
+            }
+            None => {}
+        }
     }
 }

@@ -51,6 +51,8 @@ pub enum Command {
     Claims(Succession),
     /// Sets the [required moves](crate::Settings::required_moves). This must precede the operator's command.
     RequireMoves(MapChanges),
+    /// The spool has these blocks for a [read](crate::SpoolJob::Read): the rest of those that were appended together, or none if they are lost.
+    Unspooled(crate::SpoolRead, Vec<crate::Block>),
     /// Has a learner take its predecessor's place. This cannot be undone, and does nothing to any other replica.
     Promote,
     /// The node is about to stop. It transfers its leadership as soon as it can and never campaigns again, but otherwise serves as before.
@@ -104,6 +106,7 @@ impl Replica {
                 cx.settings.required_moves = moves;
                 cx.learn_required_moves();
             }
+            Command::Unspooled(read, blocks) => read.answer(blocks, &mut self.group, cx),
             Command::Promote => self.group.handover.promote(cx),
             Command::Leave => self.group.handover.is_stopping = true,
             Command::Busy(busy_us) => {

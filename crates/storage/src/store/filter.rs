@@ -7,14 +7,15 @@
 //! words, so rotated. Undoing the rotations and intersecting the words leaves the bits of the members that may have the key.
 //! The rotations spread each member over the whole line, so members need not be of one size.
 //!
-//! Filters are only in memory. Bits are never cleared, and no member's bit is given out twice, so a filter is right for
-//! every manifest that refers to it, however old.
+//! Bits are never cleared, and no member's bit is given out twice, so a filter is right for
+//! every manifest that refers to it, however old. A start finds most of them [on disk](super::filter_files).
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
+use serde::{Deserialize, Serialize};
 use skein_env::sync::Mutex;
 
 use super::burst::Burst;
@@ -41,6 +42,11 @@ struct Filter {
 }
 
 impl Filter {
+    fn new(lines: Box<[Line]>, Fill(members, keys): Fill) -> Arc<Self> {
+        let (members, keys, complete) = (members.into(), keys.into(), 0.into());
+        Arc::new(Self { lines, members, keys, complete, entering: Mutex::default() })
+    }
+
     fn line_at(&self, hash: u64) -> usize {
         (((hash >> 32) * self.lines.len() as u64) >> 32) as usize
     }
@@ -72,6 +78,10 @@ impl Filter {
     }
 }
 
+/// How many members have joined a filter, and with how many keys.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Fill(u32, u64);
+
 /// A run's part in a filter.
 #[derive(Clone)]
 pub(super) struct Member {
@@ -88,14 +98,48 @@ impl Member {
             let lines = (keys * u64::from(MEMBERS)).div_ceil(KEYS_PER_LINE);
             let lines =
                 (0..lines.min(most_bytes / size_of::<Line>() as u64)).map(|_| Line::default()).collect();
-            join(Arc::new(Filter {
-                lines,
-                members: 0.into(),
-                keys: 0.into(),
-                complete: 0.into(),
-                entering: Mutex::default(),
-            }))
+            join(Filter::new(lines, Fill(0, 0)))
         })
+    }
+
+    /// No part yet, in a filter that has these [words](Self::words) and no complete member.
+    pub fn from_words(words: &[u8], fill: Fill) -> Self {
+        let lines = words.as_chunks().0.as_chunks().0.iter();
+        let lines = lines.map(|line: &[[u8; 4]; 16]| Line(line.map(|word| u32::from_le_bytes(word).into())));
+        Self { filter: Filter::new(lines.collect(), fill), bit: 0 }
+    }
+
+    /// The contents of its filter.
+    pub fn words(&self) -> (Vec<u8>, Fill) {
+        let (Filter { lines, members, keys, .. }, mut words) =
+            (&*self.filter, Vec::with_capacity(self.filter_bytes() as usize));
+        for Line(line) in lines {
+            words.extend_from_slice(
+                line.each_ref().map(|word| word.load(Relaxed).to_le_bytes()).as_flattened(),
+            );
+        }
+        (words, Fill(members.load(Relaxed), keys.load(Relaxed)))
+    }
+
+    /// The part with this bit in the same filter.
+    pub fn with_bit(&self, bit: u32) -> Self {
+        Self { filter: self.filter.clone(), bit }
+    }
+
+    pub fn bit(&self) -> u32 {
+        self.bit
+    }
+
+    pub fn shares_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.filter, &other.filter)
+    }
+
+    pub fn filter_bytes(&self) -> u64 {
+        size_of_val(&*self.filter.lines) as u64
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.filter.complete.load(Acquire) & self.bit != 0
     }
 
     /// Enters keys by their key hashes. Their cache misses overlap, if they are some dozens.
@@ -126,7 +170,7 @@ impl Group {
     /// The groups among `runs`. Both go from the newest to the oldest.
     pub fn all_in<Run>(runs: &[Run], member_of: impl Fn(&Run) -> Option<&Member>) -> Vec<Self> {
         let share = |newer: &Run, older: &Run| match (member_of(newer), member_of(older)) {
-            (Some(newer), Some(older)) => Arc::ptr_eq(&newer.filter, &older.filter) && newer.bit < older.bit,
+            (Some(newer), Some(older)) => newer.shares_with(older) && newer.bit < older.bit,
             _ => false,
         };
         let mut end = 0;
@@ -209,6 +253,14 @@ mod tests {
             in_vain += found.len() - 1;
         }
         assert!(in_vain < 40, "{in_vain}");
+    }
+
+    /// Otherwise saved filters would hide keys. They need another name then.
+    #[test]
+    fn the_place_of_a_keys_bits_does_not_change() {
+        let member = Member::from_words(&[0; 7 * 64], Fill(0, 0)).with_bit(1 << 5);
+        member.enter(&Vec::from_iter((0..50).map(|key| super::super::encoding::key_hash(&[key], 7))));
+        assert_eq!(xxhash_rust::xxh3::xxh3_64(&member.words().0), 4_009_760_217_810_512_265);
     }
 
     #[test]

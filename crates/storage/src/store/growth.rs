@@ -112,7 +112,7 @@ pub(crate) fn grow(
     let own_folder = manifest::open_folder(folder)?;
     let file_manager = FileManager::new(own_folder.clone(), label.clone(), 0, filter_bytes)?;
     file_manager.rate_limiter.unthrottle();
-    let mut manifest = Manifest::load(&file_manager, log)?;
+    let (mut manifest, _) = Manifest::load(&file_manager, log)?;
     if manifest.tables().next().is_some() {
         return Err(Error::Refused {
             path: folder.to_owned(),

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use super::burst::Burst;
 use super::encoding::{self, BySection, SECTIONS, SPACES, SortPrefix, TOMBSTONE};
 use super::filter::{Group, Member};
+use super::filter_files::FilterFiles;
 use super::run::Run;
 use super::run_map::{Place, RunMap};
 use super::table::{FileManager, LookupError, ReadMode, Residence, Table, TableMetadata, label_of};
@@ -113,7 +114,7 @@ impl SavedManifest {
         self.tables().map(|(_, metadata)| metadata.bytes).sum()
     }
 
-    fn tables(&self) -> impl Iterator<Item = &(u64, TableMetadata)> {
+    pub fn tables(&self) -> impl Iterator<Item = &(u64, TableMetadata)> {
         self.runs.iter().chain(self.appendix.iter().map(|it| &it.runs)).flatten().flat_map(|run| &run.tables)
     }
 }
@@ -162,7 +163,7 @@ impl Manifest {
     }
 
     /// Reads the saved manifest, opens its tables, and has all others removed. Nothing is removed from a damaged store.
-    pub fn load(file_manager: &Arc<FileManager>, log: &Stored) -> Result<Self, Error> {
+    pub fn load(file_manager: &Arc<FileManager>, log: &Stored) -> Result<(Self, FilterFiles), Error> {
         let path = file_manager.folder().join(FILE);
         let saved_manifest = SavedManifest::read(&path)?;
         saved_manifest.label.check_store(
@@ -190,8 +191,9 @@ impl Manifest {
             files::sync_found(&table.file.path).map(|()| (table.file.number, table))
         });
         let opened: BTreeMap<_, _> = opened.into_iter().collect::<Result<_, _>>()?;
-        let manifest =
-            Self::from_saved_manifest(saved_manifest, file_manager, |number, _| Ok(opened[&number].clone()))?;
+        let mut filter_files = FilterFiles::read(file_manager, saved_manifest.seed);
+        let open = |number, _| Ok(opened[&number].clone());
+        let manifest = Self::from_saved_manifest(saved_manifest, file_manager, &mut filter_files, open)?;
         // The log is replayed next, and without filters each of its lookups would read from every run.
         parallel::map(file_manager.budget.plan(manifest.shared_filter_bytes()), |grant| {
             grant.load_stored_filter()
@@ -201,7 +203,7 @@ impl Manifest {
         {
             file_manager.listed_file(orphan).set_listed(false);
         }
-        Ok(manifest)
+        Ok((manifest, filter_files))
     }
 
     pub fn save(&self, folder: &OwnFolder, label: Label) -> Result<(), Error> {
@@ -246,11 +248,12 @@ impl Manifest {
         }
     }
 
-    /// Gets each listed table from `open`, in the order of [`tables`](Self::tables). The filters rule nothing out
-    /// until they are [loaded](Self::load_filters).
+    /// Gets each listed table from `open`, in the order of [`tables`](Self::tables). A run that is not in the `filter_files` is
+    /// asked for every key, until the filters are [loaded](Self::load_filters).
     pub fn from_saved_manifest(
         saved_manifest: SavedManifest,
         file_manager: &FileManager,
+        filter_files: &mut FilterFiles,
         mut open: impl FnMut(u64, TableMetadata) -> Result<Arc<Table>, Error>,
     ) -> Result<Self, Error> {
         let SavedManifest { checkpoint, sequence, horizons, seed, runs, appendix: mut sections, .. } =
@@ -274,8 +277,9 @@ impl Manifest {
             }
             for at in with_filter.into_iter().rev() {
                 let keys = runs[at].tables.iter().map(|table| u64::from(table.metadata.rows)).sum();
-                runs[at].member =
-                    Member::above(runs.get(at + 1).and_then(Run::member), keys, file_manager.filter_bytes);
+                let join =
+                    || Member::above(runs.get(at + 1).and_then(Run::member), keys, file_manager.filter_bytes);
+                runs[at].member = filter_files.claim(section, &runs[at]).or_else(join);
             }
         }
         Ok(manifest)

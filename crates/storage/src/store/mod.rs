@@ -19,6 +19,7 @@ mod compaction;
 mod elements;
 mod encoding;
 mod filter;
+mod filter_files;
 mod flush;
 mod gaps;
 mod garbage;
@@ -104,7 +105,7 @@ pub(crate) fn open(
         memory_bytes - row_cache_bytes,
         filters_bytes / (policy::FILTERS as u64 + 1),
     )?;
-    let manifest = Manifest::load(&file_manager, log)?;
+    let (manifest, filter_files) = Manifest::load(&file_manager, log)?;
     let checkpoint = manifest.checkpoint.clone();
     let memtable = Memtable::new(row_cache_bytes, manifest.sequence);
     let versions = VersionSet::new(own_folder, label, manifest, listener);
@@ -134,7 +135,7 @@ pub(crate) fn open(
     };
     let loader = thread::Builder::new().name("store-memory".into()).spawn({
         let store = store.clone();
-        move || store.manage_memory(opened)
+        move || store.manage_memory(opened, filter_files)
     });
     writer.threads.push(loader.at(folder)?);
     Ok((Reader { store }, writer, checkpoint))

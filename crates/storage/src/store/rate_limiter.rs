@@ -15,6 +15,12 @@ use crate::files::BURST_BYTES;
 const BURST_EVERY: Duration = Duration::from_millis(8);
 const LEAST_BURST_BYTES: usize = 256 << 10;
 
+/// A store that takes in this much is busy. A copy for a peer then gets half of a gigabit link, or this many times the intake, so that
+/// it outruns the log and the compactions.
+const BUSY_BYTES_PER_S: f64 = 250e3;
+const BUSY_COPY_BYTES_PER_S: f64 = 60e6;
+const COPY_HEADROOM: f64 = 10.0;
+
 /// Selects the minimum rate of background writes, which applies however low the rate of foreground writes is.
 #[derive(Clone, Copy)]
 pub(super) enum Urgency {
@@ -79,6 +85,13 @@ impl RateLimiter {
         (bytes as usize).clamp(LEAST_BURST_BYTES, BURST_BYTES)
     }
 
+    /// How fast the store may be copied to a peer. While one replica is away, each commit waits for both of the others.
+    pub fn copy_bytes_per_s(&self) -> f64 {
+        let Limit { bytes_per_s, urgency, .. } = *self.limit.lock();
+        let is_busy = bytes_per_s >= BUSY_BYTES_PER_S && !matches!(urgency, Urgency::Idle);
+        if is_busy { BUSY_COPY_BYTES_PER_S.max(COPY_HEADROOM * bytes_per_s) } else { f64::INFINITY }
+    }
+
     /// Sleeps until it is time for a writer, who last wrote at `last`, to write `bytes` more.
     pub fn wait(&self, last: Instant, bytes: usize) {
         let mut limit = self.limit.lock();
@@ -96,4 +109,16 @@ impl RateLimiter {
         (limit.bytes_per_s, limit.haste) = (bytes_per_s, haste);
         self.changed.notify_all();
     }
+}
+
+#[test]
+fn a_copy_gives_way_only_to_a_busy_store_and_always_outruns_it() {
+    let limiter = RateLimiter::new();
+    let copy_at = |bytes| {
+        limiter.follow(bytes, Duration::from_secs(1), 1.0);
+        limiter.copy_bytes_per_s()
+    };
+    assert_eq!([1_000, 4_000_000, 50_000_000].map(copy_at), [f64::INFINITY, 60e6, 500e6]);
+    limiter.set_urgency(Urgency::Idle);
+    assert_eq!(copy_at(4_000_000), f64::INFINITY);
 }

@@ -8,16 +8,19 @@ use smallvec::SmallVec;
 
 use super::burst::Burst;
 use super::encoding::{self, TOMBSTONE};
-use super::memtable::{Miss, RecentKeys};
+use super::memtable::{self, Miss, RecentKeys};
 use super::shared::Store;
 use super::table::{LookupError, ReadMode, Skipped};
-use crate::Error;
+use crate::{Error, parallel};
 
 /// Prefetching more keys than this would evict the earlier ones from the CPU cache.
 const MAX_PREFETCHED: usize = 128;
 
 /// How many keys' filters and hash indexes are prefetched together.
 const KEYS_ON_DISK: usize = 48;
+
+/// How many keys a thread [preloads](Reader::preload) in a row.
+const KEYS_PER_TASK: usize = 64;
 
 /// Reads the store, from any thread.
 #[derive(Clone)]
@@ -62,6 +65,23 @@ impl Reader {
     /// nothing while it holds a lock that other readers need.
     pub fn warm(&self, key: &Key) -> Result<usize, Error> {
         LookupError::after_waiting(self.look(key, ReadMode::Wait, <[u8]>::len))
+    }
+
+    /// Looks up these keys on many threads, and puts what it finds into the row cache, absences too. That is for a replay: nothing is
+    /// cached yet, so one thread would wait for the disk at each key, while the other cores have nothing to do.
+    pub fn preload(&self, keys: Vec<Key>) {
+        let (store, mut keys) =
+            (self.store.clone(), keys.into_iter().filter(|key| memtable::is_cached(key.space)));
+        let next_task =
+            || Some(Vec::from_iter(keys.by_ref().take(KEYS_PER_TASK))).filter(|task| !task.is_empty());
+        parallel::map(std::iter::from_fn(next_task).collect(), move |keys: Vec<Key>| {
+            let (memtable, manifest) = (&store.memtable, || store.versions.manifest());
+            for miss in keys.iter().filter_map(|key| memtable.get(key, |_| ()).err()) {
+                let fill = |value: &[u8]| memtable.fill(&miss, value);
+                // The replay itself deals with a record that is large or damaged.
+                _ = manifest().get(miss.key(), u64::MAX, ReadMode::WaitIfSmall, fill);
+            }
+        });
     }
 
     fn try_get(&self, key: &Key, mode: ReadMode) -> Result<Result<Option<Record>, Skipped>, Error> {

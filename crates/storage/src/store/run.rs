@@ -85,9 +85,9 @@ impl Run {
         (intact.collect(), holes)
     }
 
-    /// Reads all its keys into its filter, if it has one, for as long as `goes_on` says so.
+    /// Reads all its keys into its filter, if it has one that lacks them, for as long as `goes_on` says so.
     pub fn load_filter(&self, section: Section, seed: u64, goes_on: impl Fn() -> bool) -> Result<(), Error> {
-        let Some(member) = &self.member else { return Ok(()) };
+        let Some(member) = self.member().filter(|member| !member.is_complete()) else { return Ok(()) };
         let mut hashes = Vec::new();
         for table in &self.tables {
             if !goes_on() {

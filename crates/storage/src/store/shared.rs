@@ -7,15 +7,19 @@ use std::sync::{Arc, OnceLock};
 use skein_data::{Database, Space};
 use skein_env::time::{Duration, Instant};
 
+use super::filter_files::FilterFiles;
 use super::manifest::Manifest;
 use super::memtable::Memtable;
 use super::table::FileManager;
 use super::version_set::VersionSet;
+use crate::files;
 
 const SHARE_OUT_EVERY: Duration = Duration::from_millis(if cfg!(test) { 10 } else { 1_000 });
 /// Tables that nobody asks fill the spare memory slowly, and leave the disk to the others.
 const IDLE_BYTES_PER_ROUND: u64 = 8 << 20;
 const LOAD_FOR: Duration = Duration::from_secs(1);
+/// The shared filters are saved while this many times their size is free.
+const ROOM_FOR_FILTERS: u64 = 16;
 
 /// What the readers, the writer and the background threads share.
 pub(super) struct Store {
@@ -37,8 +41,9 @@ pub(super) struct Store {
 }
 
 impl Store {
-    /// Rebuilds the shared filters of the manifest that was `opened`, and shares out the tables' memory until the store stops.
-    pub fn manage_memory(&self, opened: Arc<Manifest>) {
+    /// Completes the shared filters of the manifest that was `opened`. Then it shares out the tables' memory and saves the filters, until the
+    /// store stops.
+    pub fn manage_memory(&self, opened: Arc<Manifest>, mut filter_files: FilterFiles) {
         let (began, due) = (Instant::now(), Cell::new(Instant::now()));
         let goes_on = || {
             if due.get() <= Instant::now() {
@@ -51,8 +56,20 @@ impl Store {
         opened.load_filters(goes_on);
         drop(opened);
         while goes_on() {
+            self.save_filters(&mut filter_files);
             self.versions.pause(due.get().duration_since(Instant::now()));
         }
+    }
+
+    /// A disk that is short of room keeps none.
+    fn save_filters(&self, filter_files: &mut FilterFiles) {
+        let (manifest, file_manager) = (self.versions.manifest(), &self.file_manager);
+        let has_room = |free_bytes| free_bytes > ROOM_FOR_FILTERS * manifest.shared_filter_bytes();
+        let keeps =
+            !self.versions.is_reclaiming() && files::free_bytes(file_manager.folder()).is_ok_and(has_room);
+        let sections =
+            manifest.used_sections().filter(|_| keeps).map(|section| (section, manifest.runs(section)));
+        filter_files.update(&Vec::from_iter(sections), manifest.seed, file_manager);
     }
 
     /// It loads for a limited time, since lookups may show meanwhile that other tables are more urgent.

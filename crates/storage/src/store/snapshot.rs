@@ -8,8 +8,8 @@
 //! damaged, and the receiver that the transfer was. Received files go straight into the store's folder, where
 //! they are orphans until one replacement of the manifest makes them the store.
 //!
-//! Tables never change, so one that the receiver has in [`LocalTables`] is not sent. That matters when a copy takes so long that
-//! the log after it is gone, and the replica needs another. The second shares nearly all its tables with the first, so it
+//! Tables never change, so one that the receiver has in [`LocalTables`] is not sent. That matters when a transfer breaks, or the log after it
+//! has been lost, and the replica needs another. The second shares nearly all its tables with the first, so it
 //! is quick, and needs little room.
 
 use std::collections::{BTreeMap, HashSet};
@@ -22,6 +22,7 @@ use skein_env::time::{Duration, Instant};
 use skein_format::Checkpoint;
 use xxhash_rust::xxh3::Xxh3Default;
 
+use super::filter_files::FilterFiles;
 use super::manifest::{Manifest, SavedManifest};
 use super::reader::Reader;
 use super::table::{FileManager, Table, TableMetadata};
@@ -31,6 +32,9 @@ use crate::label::FORMAT;
 
 const MAGIC: [u8; 8] = *b"skeinsnp";
 const MAX_SAVED_MANIFEST_BYTES: u64 = 1 << 30;
+
+/// A message of the shard may queue behind this much, which is 2 ms of a gigabit link.
+const PIECE_BYTES: usize = 256 << 10;
 
 /// The tag that precedes each table in the stream.
 const ALREADY_HELD: u8 = 0;
@@ -90,7 +94,7 @@ impl Reader {
         LocalTables(intact.map(|table| (table.metadata.checksum, table.clone())).collect())
     }
 
-    /// Sends the store as of its last durable checkpoint, which it returns, at no more than `bytes_per_s`.
+    /// Sends the store as of its last durable checkpoint, which it returns, at no more than `bytes_per_s`, and more slowly while it is busy.
     /// Tables that the receiver has `already_held` are left out. Writes and compactions go on meanwhile.
     pub fn export(
         &self,
@@ -123,10 +127,15 @@ impl Reader {
                 continue;
             }
             let send = |chunk: &[u8]| {
-                thread::sleep(due.duration_since(Instant::now()));
-                due =
-                    Instant::now() + Duration::from_secs_f64(chunk.len() as f64 / bytes_per_s.max(1) as f64);
-                sink.write_all(chunk).map_err(Error::Transfer)
+                let allowed =
+                    self.store.file_manager.rate_limiter.copy_bytes_per_s().min(bytes_per_s.max(1) as f64);
+                chunk.chunks(PIECE_BYTES).try_for_each(|piece| {
+                    thread::sleep(due.duration_since(Instant::now()));
+                    // It makes up for the reading of a chunk, and for no longer pause.
+                    let time = Duration::from_secs_f64(piece.len() as f64 / allowed);
+                    due = (due + time).max(Instant::now());
+                    sink.write_all(piece).map_err(Error::Transfer)
+                })
             };
             table.read_file(send)?;
         }
@@ -142,18 +151,29 @@ impl Reader {
 
     /// Receives a snapshot beside the live store, for [`Writer::install`](super::Writer::install). Reads
     /// nothing past the snapshot's end.
-    pub fn stage(
+    pub fn stage(&self, source: impl Read, mut local_tables: LocalTables) -> Result<StagedSnapshot, Error> {
+        self.stage_into(source, &mut local_tables, || ())
+    }
+
+    /// The same, but each table that arrives joins the `local_tables` and is `noted`, so that a transfer that breaks can go on.
+    /// Those that the snapshot lacks are let go.
+    pub fn stage_into(
         &self,
         mut source: impl Read,
-        mut local_tables: LocalTables,
+        local_tables: &mut LocalTables,
+        mut noted: impl FnMut(),
     ) -> Result<StagedSnapshot, Error> {
         let file_manager = self.store.file_manager.clone();
         let saved_manifest = self.receive_saved_manifest(&mut source)?;
+        let listed: HashSet<_> = saved_manifest.tables().map(|(_, metadata)| metadata.checksum).collect();
+        local_tables.0.retain(|checksum, _| listed.contains(checksum));
+        let mut unused = local_tables.0.clone();
+        let none = &mut FilterFiles::default();
         let missing = || Error::Transfer(garbled("a table is missing"));
-        let manifest = Manifest::from_saved_manifest(saved_manifest, &file_manager, |_, metadata| {
+        let manifest = Manifest::from_saved_manifest(saved_manifest, &file_manager, none, |_, metadata| {
             match read_array(&mut source).map_err(Error::Transfer)? {
                 [FOLLOWS] => {}
-                [ALREADY_HELD] => return local_tables.0.remove(&metadata.checksum).ok_or_else(missing),
+                [ALREADY_HELD] => return unused.remove(&metadata.checksum).ok_or_else(missing),
                 _ => return Err(missing()),
             }
             file_manager.own_folder.check()?;
@@ -166,7 +186,10 @@ impl Reader {
             })? {
                 return Err(Error::Transfer(garbled("a table is garbled")));
             }
-            Table::open_new(table, metadata)
+            let table = Table::open_new(table, metadata)?;
+            local_tables.0.insert(table.metadata.checksum, table.clone());
+            noted();
+            Ok(table)
         })?;
         manifest.load_filters(|| true);
         Ok(StagedSnapshot { manifest: manifest.into(), file_manager })

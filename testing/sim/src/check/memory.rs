@@ -18,12 +18,12 @@ pub(crate) fn check_bounds(
 ) -> CheckResult {
     let limits = &settings.limits;
     // The terms follow from the replica's rules, in this order:
-    // 1. `Group::trim` keeps this much for a peer that is being sent a snapshot.
+    // 1. `Group::trim` keeps this much for a peer that lags.
     // 2. `Group::is_congested` admits no work once this much is committed and not in a checkpoint.
     // 3. Refusals are logged until `Group::is_log_full`: one backlog more that is committed, and two that are not. A
     //    follower that is not congested takes one more message of blocks.
     // 4. Those rules are asked before an entry is added, and each open transaction may still log its end.
-    let most_bytes = 4 * limits.retained_bytes
+    let most_bytes = limits.retained_bytes
         + (4 * limits.checkpoint_bytes + 2 * limits.backlog_bytes)
         + (3 * limits.backlog_bytes + limits.block_bytes)
         + (limits.open as u64 + 4) * REQUEST_BYTES;

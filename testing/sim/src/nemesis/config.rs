@@ -134,6 +134,7 @@ pub(super) fn conditions(tick_us: u64, rng: &mut Rng) -> Conditions {
         slow_kinds: slow_kinds.collect(),
         slow_links_seed: rng.any(),
         has_large_caches: false,
+        stream_bytes: None,
         delay_us: tick_us / 2,
         jitter_us: rng.pick(&[0, tick_us, tick_us, tick_us]),
         disk_us: rng.pick(&[0, tick_us / 4, tick_us]),

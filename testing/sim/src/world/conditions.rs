@@ -31,6 +31,8 @@ pub struct Conditions {
     /// Of the messages that are lost before they leave, the share that the host gives back.
     pub(crate) give_back_percent: u64,
     pub(crate) snapshot_failure_percent: u64,
+    /// Every transfer between real stores breaks after this much.
+    pub(crate) stream_bytes: Option<u64>,
     /// The chance that a host gathers more input before it lets its replica work.
     pub(crate) batch_percent: u64,
     /// The share of the runs of scripts that cannot have anything from their own node's store.
@@ -79,6 +81,11 @@ impl Conditions {
     /// The same, with row caches that take rows as they are written.
     pub fn with_large_caches(self) -> Self {
         Self { has_large_caches: true, ..self }
+    }
+
+    /// The same, with transfers between real stores that each break after this much.
+    pub fn with_streams_of(self, bytes: u64) -> Self {
+        Self { stream_bytes: Some(bytes), ..self }
     }
 
     /// The same, with scripts whose first runs find nothing in their node's store, and so guess that their keys are absent.

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use skein_data::{MapStore, Space};
-use skein_protocol::{Checkpoint, Delivery, Effect, Event, Index, NodeId, Save};
+use skein_protocol::{Checkpoint, Delivery, Effect, Event, Index, NodeId, Save, SpoolJob};
 
 use super::machine::{Process, StoreJob};
 use super::{Device, Input, Local, Milestone, Topic, Trigger, World, trace};
@@ -80,6 +80,7 @@ impl World {
                 self.process(node).snapshot_wanted = Some((from, offered));
                 self.start_device(node, Device::SnapshotCopier);
             }
+            Effect::Spool(job) => self.work_on_spool(node, job),
             Effect::FindDue { after, now_ms, most } => {
                 self.input(self.conditions.disk_us, node, Input::FindDue { after, now_ms, most })
             }
@@ -110,6 +111,30 @@ impl World {
             Effect::Report(event) => self.on_report(node, event)?,
         }
         Ok(())
+    }
+
+    /// Has a running node lose all that is in its spool, and returns whether there was anything.
+    pub fn lose_spool(&mut self, node: NodeId) -> bool {
+        !std::mem::take(&mut self.process(node).spool).is_empty()
+    }
+
+    fn work_on_spool(&mut self, node: NodeId, job: SpoolJob) {
+        match job {
+            SpoolJob::Append { after, blocks } => self.process(node).spool.push((after, blocks)),
+            SpoolJob::Close => self.process(node).spool.clear(),
+            SpoolJob::Read(read) => {
+                if self.rng.percent(self.conditions.snapshot_failure_percent / 4) {
+                    self.lose_spool(node);
+                }
+                let blocks = self.process(node).spool.iter().find_map(|(after, blocks)| {
+                    let rest = blocks.get(read.after.index.checked_sub(*after)? as usize..)?;
+                    (!rest.is_empty()).then(|| rest.to_vec())
+                });
+                self.trace(node, Topic::Disk, || format!("reads its spool after {}", read.after.index));
+                let event = skein_disk::Event::Unspooled(read, blocks.unwrap_or_default());
+                self.input(self.conditions.disk_us, node, Input::Disk(event));
+            }
+        }
     }
 
     fn on_report(&mut self, node: NodeId, event: Event) -> CheckResult {

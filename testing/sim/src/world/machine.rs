@@ -135,6 +135,8 @@ pub(crate) struct Process {
     pub(super) awaits_receipt: bool,
     /// The snapshots of keys that the replica wants. Each is `None` until it has been taken.
     pub(super) key_snapshots: skein_data::Map<skein_protocol::TxnId, Option<skein_data::Records>>,
+    /// The blocks of each append to the spool, with the index that they follow.
+    pub(super) spool: Vec<(skein_protocol::Index, Vec<skein_protocol::Block>)>,
     pub(super) store_jobs: VecDeque<StoreJob>,
     pub(super) unflushed: VecDeque<(Checkpoint, StoreImage)>,
     pub(super) snapshot_wanted: Option<(NodeId, Option<(Checkpoint, StoreImage)>)>,
@@ -251,6 +253,7 @@ impl World {
             save: None,
             awaits_receipt: false,
             key_snapshots: Default::default(),
+            spool: Vec::new(),
             store_jobs: VecDeque::new(),
             unflushed: VecDeque::new(),
             snapshot_wanted: None,

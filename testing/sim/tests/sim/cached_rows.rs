@@ -1,5 +1,7 @@
 //! The store's row cache is asked first, so it must follow every write. These tests run the real log and store.
 
+use std::collections::BTreeSet;
+
 use skein_data::{Answer, Output};
 use skein_sim::world::Conditions;
 
@@ -66,4 +68,43 @@ fn a_row_that_was_cached_as_it_was_written_follows_later_writes() -> TestResult 
             ensure(found == [expected.clone()], found)
         },
     )
+}
+
+/// A start takes the filter of the first runs from the disk, reads the later runs, and preloads the keys of its replay.
+#[test]
+fn every_key_is_found_after_a_start_with_a_saved_filter() -> TestResult {
+    let (keys, mut saved) = (|flush| (0..20).map(move |key| format!("k{flush}k{key}k0")), 0);
+    let request =
+        |verb, flush, rest| Vec::from_iter(keys(flush).map(|key| format!("{verb} {key}{rest}"))).join(", ");
+    // Each start draws its memory, and only with some has it shared filters.
+    for seed in 0..24 {
+        let mut cluster = TestCluster::with_storage(settings(1), seed)?;
+        for flush in 0..12 {
+            run_and_save(&mut cluster, &request("add", flush, " 1"))?;
+        }
+        cluster.run(2_000 * MS)?;
+        for flush in 0..12 {
+            cluster.ask("s0a", &request("add", flush, " 1"))?;
+            cluster.run(50 * MS)?;
+        }
+        for name in ["s0a", "s0b", "s0c"] {
+            cluster.world.crash(node(name)?, 0);
+            saved += cluster.world.damage_saved_filters(node(name)?, if seed % 3 == 0 { 0 } else { 1_200 });
+            cluster.world.start(node(name)?);
+            cluster.run(2_000 * MS)?;
+        }
+        let mut readers = BTreeSet::new();
+        for _ in 0..6 {
+            let leader = cluster.world.leader(0).ok_or("nobody leads")?;
+            for flush in (0..12).filter(|_| !readers.contains(&leader)) {
+                let ticket = cluster.ask("s0a", &request("get", flush, ""))?;
+                let found = cluster.wait_for(ticket)?;
+                ensure(found.iter().all(|it| *it == Output::String("2".into())), found)?;
+            }
+            readers.insert(leader);
+            cluster.world.transfer_leadership(leader);
+            cluster.run(200 * MS)?;
+        }
+    }
+    ensure(saved > 0, "that some filter was saved")
 }

@@ -17,6 +17,20 @@ impl Recovery {
     pub fn on_snapshot(&mut self, own: &HardState, tail: Position, cx: &Context) {
         (self.snapshot_peer, self.since_us) = (self.answers.source(own, tail), cx.now_us);
     }
+
+    /// The log of `peer` reaches `later`, and this one's `tail` is too far behind for it. If that is the log being copied, the goal
+    /// moves on. Otherwise a snapshot might reach the goal, and leave this replica to fetch the rest from a leader that has not kept it.
+    pub fn on_too_far_behind(&mut self, peer: NodeId, later: Position, own: &HardState, tail: Position) {
+        if matches!(self.stage, Stage::Copy(_)) && self.answers.source(own, tail) == Some(peer.replica) {
+            self.raise_goal(peer, later);
+        }
+    }
+
+    fn raise_goal(&mut self, peer: NodeId, tail: Position) {
+        if let Some(PeerState { tail: goal, .. }) = self.answers.of(peer.replica) {
+            *goal = tail.max(*goal);
+        }
+    }
 }
 
 impl Group {
@@ -84,10 +98,8 @@ impl Group {
         self.adopt_peers_commits();
         let recovery = self.recovery();
         recovery.disagreeing = Default::default();
-        if recovery.snapshot_peer == Some(from.replica)
-            && let Some(PeerState { tail: goal, .. }) = recovery.answers.of(from.replica)
-        {
-            *goal = tail.max(*goal);
+        if recovery.snapshot_peer == Some(from.replica) {
+            recovery.raise_goal(from, tail);
         }
         if matched > recovery.matched {
             (recovery.matched, recovery.since_us, recovery.ask_us) = (matched, cx.now_us, 0);

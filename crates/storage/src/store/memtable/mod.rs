@@ -353,7 +353,7 @@ fn hash_of(hasher: &SeedableRandomState, section: Section, name: &[u8]) -> u64 {
 }
 
 /// A token is found on disk only by a late resend, and looking for every new one in the cache would cost a cache miss.
-fn is_cached(space: Space) -> bool {
+pub(super) fn is_cached(space: Space) -> bool {
     space != Space::Token
 }
 

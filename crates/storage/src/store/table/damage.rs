@@ -19,6 +19,7 @@ use skein_env::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Table;
+use super::bulk::BulkReader;
 use super::parity::Decoder;
 use crate::Error;
 use crate::files::{self, BURST_BYTES, Pages};
@@ -204,12 +205,12 @@ impl Table {
 
     /// Calls `visit` with the file, a chunk at a time, and then checks it.
     pub fn read_file(&self, mut visit: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
-        let (mut chunk, mut hasher) = (Vec::new(), Xxh3Default::new());
+        let (mut reader, mut hasher) = (BulkReader::new(self, self.metadata.bytes), Xxh3Default::new());
         for offset in (0..self.metadata.bytes).step_by(BURST_BYTES) {
-            chunk.resize((self.metadata.bytes - offset).min(BURST_BYTES as u64) as usize, 0);
-            self.read_at(&mut chunk, offset)?;
-            hasher.update(&chunk);
-            visit(&chunk)?;
+            let chunk =
+                reader.read(offset, (self.metadata.bytes - offset).min(BURST_BYTES as u64) as usize)?;
+            hasher.update(chunk);
+            visit(chunk)?;
         }
         if hasher.digest128() == self.metadata.checksum {
             Ok(())

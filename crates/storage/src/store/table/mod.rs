@@ -14,6 +14,7 @@
 mod blocks;
 mod budget;
 mod builder;
+mod bulk;
 mod cursor;
 mod damage;
 mod file_manager;
@@ -40,6 +41,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::blocks::BlockList;
 pub(super) use self::builder::Builder;
+use self::bulk::BulkReader;
 pub(super) use self::cursor::Cursor;
 use self::damage::Health;
 pub(super) use self::damage::{Diagnosis, Hole, Patch};
@@ -173,7 +175,8 @@ impl Table {
     /// Opens a table that has just been written. It is not part of the store yet, so if it cannot be read back the disk
     /// has failed, but nothing is damaged, and a rebuild would only fail in the same way.
     pub fn open_new(file: TableFile, metadata: TableMetadata) -> Result<Arc<Self>, Error> {
-        let settle = |table: &Self| _ = Residence::STEPS.into_iter().rev().any(|most| table.settle_at(most));
+        let settle =
+            |table: &Self| _ = Residence::STEPS.into_iter().rev().any(|most| table.settle(most, true));
         Self::open_with(file, metadata, settle).map_err(|error| match error {
             Error::Corrupt { path, what } | Error::Foreign { path, what } => Error::Io {
                 path,
@@ -315,15 +318,13 @@ impl Table {
         Ok(self.checked_bucket(number, bytes)?)
     }
 
-    fn read_buckets(&self) -> Result<Box<[Bucket]>, Error> {
+    fn read_buckets(&self, reader: &mut BulkReader) -> Result<Box<[Bucket]>, Error> {
         let count = self.metadata.buckets as usize;
         let mut buckets = Vec::with_capacity(count);
-        let mut chunk = vec![[0; BUCKET_BYTES]; count.min(BURST_BYTES / BUCKET_BYTES)];
         while buckets.len() < count {
-            chunk.truncate(count - buckets.len());
+            let bytes = BURST_BYTES.min((count - buckets.len()) * BUCKET_BYTES);
             let offset = self.bucket_offset(buckets.len() as u32);
-            self.read_at(chunk.as_flattened_mut(), offset)?;
-            for bytes in &chunk {
+            for bytes in reader.read(offset, bytes)?.as_chunks().0 {
                 buckets.push(self.checked_bucket(buckets.len() as u32, *bytes)?);
             }
         }

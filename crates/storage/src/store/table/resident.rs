@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::Table;
 use super::blocks::BlockList;
+use super::bulk::BulkReader;
 use super::filter::{self, Filter, WORD_BYTES};
 use super::hash_index::{BUCKET_BYTES, Bucket};
 use crate::Error;
@@ -113,26 +114,34 @@ impl Table {
     /// Loads or drops what it takes, if the budget has room. Returns whether that is done. A failure to read leaves the table
     /// marked as damaged. Only one thread may call it at a time.
     pub(super) fn settle_at(&self, residence: Residence) -> bool {
+        self.settle(residence, false)
+    }
+
+    /// The same. A table that has just been written `is_cached`.
+    pub(super) fn settle(&self, residence: Residence, is_cached: bool) -> bool {
         let (old, budget) = (self.resident.load_full(), &self.file.file_manager.budget);
         let (from, to) = (self.bytes_at(old.residence), self.bytes_at(residence));
         if old.residence == residence || !budget.try_change(from, to) {
             return old.residence == residence;
         }
-        let new = self.load(residence, &old).inspect_err(|_| budget.change(to, from));
+        let new = self
+            .load(residence, &old, if is_cached { 0 } else { to.saturating_sub(from) })
+            .inspect_err(|_| budget.change(to, from));
         new.map(|new| self.resident.store(Arc::new(new))).is_ok()
     }
 
-    fn load(&self, residence: Residence, old: &Resident) -> Result<Resident, Error> {
+    fn load(&self, residence: Residence, old: &Resident, uncached_bytes: u64) -> Result<Resident, Error> {
         let mut new = Resident { residence, ..Resident::default() };
+        let reader = &mut BulkReader::new(self, uncached_bytes);
         if residence == Residence::Index {
-            new.buckets = self.read_buckets()?;
+            new.buckets = self.read_buckets(reader)?;
         }
         match residence {
             Residence::OnDisk => {}
             _ if old.filter.is_loaded() => new.filter = old.filter.clone(),
-            _ if self.has_stored_filter() => new.filter = self.read_filter()?,
+            _ if self.has_stored_filter() => new.filter = self.read_filter(reader)?,
             Residence::Index => new.filter = Filter::of(&new.buckets),
-            _ => new.filter = Filter::of(&self.read_buckets()?),
+            _ => new.filter = Filter::of(&self.read_buckets(reader)?),
         }
         if residence >= Residence::List {
             new.list = Some(self.list()?);
@@ -146,10 +155,10 @@ impl Table {
             == self.bucket_offset(self.metadata.buckets) + filter::stored_bytes(self.metadata.buckets) as u64
     }
 
-    fn read_filter(&self) -> Result<Filter, Error> {
-        let mut bytes = vec![0; filter::stored_bytes(self.metadata.buckets)];
-        self.read_at(&mut bytes, self.bucket_offset(self.metadata.buckets))?;
-        filter::unseal(self.metadata.salt, &bytes)
+    fn read_filter(&self, reader: &mut BulkReader) -> Result<Filter, Error> {
+        let bytes = reader
+            .read(self.bucket_offset(self.metadata.buckets), filter::stored_bytes(self.metadata.buckets))?;
+        filter::unseal(self.metadata.salt, bytes)
             .ok_or_else(|| self.damaged("its filter fails its checksum".into()))
     }
 }

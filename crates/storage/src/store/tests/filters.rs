@@ -58,6 +58,121 @@ fn filters_come_back_after_a_restart_and_with_a_snapshot() {
     assert!(receiver.runs() == FLUSHES && receiver.asks_few_tables());
 }
 
+fn filter_files(folder: &Path) -> Vec<PathBuf> {
+    let is_one = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("filter-");
+    paths(folder).into_iter().filter(is_one).collect()
+}
+
+fn file_manager_of(folder: &Path) -> Arc<FileManager> {
+    FileManager::new(manifest::open_folder(folder).unwrap(), OwnLabel::default(), MEMORY_BYTES, MEMORY_BYTES)
+        .unwrap()
+}
+
+/// Opens the stopped store in `folder`, and returns how many runs need not be read. Each of them must let all its keys pass.
+fn complete_runs(folder: &Path) -> usize {
+    let file_manager = file_manager_of(folder);
+    let (manifest, _) = Manifest::load(&file_manager, &Stored::default()).unwrap();
+    let (section, mut complete) = (Space::Data.into(), 0);
+    for (at, run) in manifest.runs(section).iter().enumerate() {
+        complete += usize::from(run.member().unwrap().is_complete());
+        for table in &run.tables {
+            for (key, _) in table.blocks().flat_map(|block| table.rows(section, block).unwrap()) {
+                let hash = encoding::key_hash(&key.name, manifest.seed);
+                assert!(manifest.places(section, &key.name, hash).any(|(found, _)| found == at));
+            }
+        }
+    }
+    complete
+}
+
+/// A store whose filters are large enough to be saved, once they have been. Its keys begin with this number.
+fn with_saved_filters(first: usize) -> Rig {
+    let mut rig = Rig::new(MEMORY_BYTES);
+    for flush in 0..FLUSHES {
+        let numbers = (0..4 * KEYS_IN_FLUSH).map(|number| first + number * FLUSHES + flush);
+        rig.write_all(numbers.map(|number| (numbered(number), Some(record(0, 20)))).collect());
+        rig.checkpoint(0);
+        rig.settle();
+    }
+    // This goes on until a start has had the time to save them.
+    let mut complete = 0;
+    let began = Instant::now();
+    while complete < FLUSHES {
+        assert!(began.elapsed() < PATIENCE, "the filters are never saved");
+        thread::sleep(Duration::from_millis(50));
+        rig = rig.reopen(|folder| complete = complete_runs(folder)).unwrap();
+    }
+    rig
+}
+
+#[test]
+fn a_saved_filter_counts_only_if_it_is_intact_and_of_this_store() {
+    let (rig, other) = (with_saved_filters(0), with_saved_filters(1 << 20));
+    let harm = |folder: &Path| {
+        let [first, second] = &filter_files(folder)[..] else { panic!("{:?}", paths(folder)) };
+        let intact = fs::read(first).unwrap();
+        for offset in [0, intact.len() / 2, intact.len() - 20] {
+            let mut flipped = intact.clone();
+            flipped[offset] ^= 1;
+            fs::write(first, flipped).unwrap();
+            assert_eq!(complete_runs(folder), FLUSHES / 2);
+        }
+        fs::write(first, &intact[..99]).unwrap();
+        fs::copy(&filter_files(other.folder.path())[1], second).unwrap();
+        assert_eq!(complete_runs(folder), 0);
+    };
+    let rig = rig.reopen(harm).unwrap();
+    eventually("the loading", || rig.asks_few_tables());
+}
+
+/// As after a repair, which may put other keys in a run.
+#[test]
+fn a_saved_filter_does_not_count_for_a_run_with_another_table() {
+    let harm = |folder: &Path| {
+        let file_manager = file_manager_of(folder);
+        let (mut manifest, _) = Manifest::load(&file_manager, &Stored::default()).unwrap();
+        let (section, mut output) =
+            (Space::Data.into(), run::RunWriter::new(&file_manager, manifest.seed, 0));
+        output.add(encoding::SortPrefix::of(section, b"other"), b"other", encoding::TOMBSTONE).unwrap();
+        output.finish_table().unwrap();
+        output.run.tables[0].file.set_listed(true);
+        manifest.runs_mut(section)[1].tables = output.run.tables;
+        manifest.save(&file_manager.own_folder, file_manager.label.get()).unwrap();
+        drop((manifest, file_manager));
+        assert_eq!(complete_runs(folder), FLUSHES - 1);
+    };
+    let rig = with_saved_filters(0).reopen(harm).unwrap();
+    assert_eq!(rig.reader.store.versions.manifest().groups(Space::Data.into()).len(), policy::FILTERS);
+}
+
+#[test]
+fn saved_filters_go_with_their_runs_and_when_the_disk_is_full() {
+    let mut rig = with_saved_filters(0);
+    rig.reader.set_reclaiming(true);
+    eventually("their removal", || filter_files(rig.folder.path()).is_empty());
+    rig.reader.set_reclaiming(false);
+    eventually("their return", || filter_files(rig.folder.path()).len() == policy::FILTERS);
+    rig.install_from(&Rig::new(MEMORY_BYTES));
+    eventually("their removal", || filter_files(rig.folder.path()).is_empty());
+}
+
+#[test]
+fn a_preload_spares_the_reads_and_hides_no_record() {
+    let mut rig = with_full_filters();
+    let (large, absent) = (Key::data("large"), Key::data("absent"));
+    rig.write(large.clone(), Some(record(0, 100_000)));
+    rig.checkpoint(0);
+    rig.settle();
+    let mut rig = rig.reopen(|_| ()).unwrap();
+    rig.reader.preload(rig.model.keys().cloned().chain([absent.clone()]).collect());
+    let is_in_memory = |key| rig.reader.store.memtable.get(key, |_| ()).is_ok();
+    assert!(rig.model.keys().chain([&absent]).all(|key| is_in_memory(key) == (*key != large)));
+    rig.write(absent, Some(record(1, 20)));
+    rig.checkpoint(0);
+    rig.settle();
+    assert!(rig.model.iter().all(|(key, record)| rig.reader.get(key).unwrap().as_ref() == Some(record)));
+}
+
 #[test]
 fn a_key_of_a_run_that_could_not_be_read_into_its_filter_is_not_taken_for_absent() {
     let damage = |folder: &Path| {

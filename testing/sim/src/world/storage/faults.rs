@@ -85,6 +85,17 @@ impl World {
         }
     }
 
+    /// Flips a bit in each of the first bytes of the node's saved filters, if it has any. Returns how many it has.
+    pub fn damage_saved_filters(&mut self, node: NodeId, bytes: usize) -> usize {
+        let files = &self.volume(node).files;
+        let mut paths = files.files_in(&data_folder().join("store"));
+        paths.retain(|path| {
+            path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("filter-"))
+        });
+        paths.iter().for_each(|path| (0..bytes).for_each(|offset| _ = files.flip_bit(path, offset)));
+        paths.len()
+    }
+
     /// Damages the node's log, so that its next start quarantines that.
     pub fn damage_log(&mut self, node: NodeId) {
         self.trace(node, Topic::Fault, || "its log is damaged".into());

@@ -129,10 +129,12 @@ pub(in crate::world) struct Pipe {
     delay: Duration,
     /// How many more writes get through before the connection breaks.
     writes_left: u64,
+    /// The same for bytes.
+    bytes_left: u64,
 }
 
 impl Pipe {
-    pub(super) fn pair(delay: Duration, writes_left: u64) -> [Self; 2] {
+    pub(super) fn pair(delay: Duration, writes_left: u64, bytes_left: u64) -> [Self; 2] {
         let ((there, from_here), (here, from_there)) = (mpsc::channel(), mpsc::channel());
         [(there, from_there), (here, from_here)].map(|(sender, receiver)| Self {
             sender,
@@ -140,6 +142,7 @@ impl Pipe {
             unread: Default::default(),
             delay,
             writes_left,
+            bytes_left,
         })
     }
 }
@@ -161,6 +164,8 @@ impl Read for Pipe {
 impl Write for Pipe {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.writes_left = self.writes_left.checked_sub(1).ok_or(ErrorKind::ConnectionReset)?;
+        self.bytes_left =
+            self.bytes_left.checked_sub(bytes.len() as u64).ok_or(ErrorKind::ConnectionReset)?;
         self.sender.send((Instant::now() + self.delay, bytes.into())).map_err(|_| ErrorKind::BrokenPipe)?;
         Ok(bytes.len())
     }

@@ -302,7 +302,8 @@ impl World {
             return (DIAL_TIMEOUT, None);
         }
         let breaks = self.rng.percent(self.conditions.snapshot_failure_percent);
-        let [own, theirs] = Pipe::pair(delay, if breaks { self.rng.up_to(6) } else { u64::MAX });
+        let writes = if breaks { self.rng.up_to(6) } else { u64::MAX };
+        let [own, theirs] = Pipe::pair(delay, writes, self.conditions.stream_bytes.unwrap_or(u64::MAX));
         let runtime = self.runtime(peer);
         let (host, reader) = (runtime.host.clone(), runtime.opened().reader.clone());
         self.spawn(peer, move || {
