@@ -51,6 +51,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A write landed late if its client closed only the TLS session](tls-close-lets-a-write-land-late.md)
 - [A write without a token that is delayed on its way to the leader overwrites later ones](delayed-write-overwrites-later-ones.md)
 - [A write of several shards overwrote one that was sent 5 s after its connection had closed](inherited-write-overwrites-later-ones.md)
+- [A write without a token landed late, because a block in its pipeline had one](token-of-one-block-excuses-its-pipeline.md)
 - [A write without a token landed late after a shard had seemed distant](pause-taken-for-distance-lets-a-write-land-late.md)
 - [A write that a leader kept across a fence lost its time limit, and overwrote a later one](fence-lifts-a-writes-time-limit.md)
 - [A token took another block for a resend](token-takes-another-block-for-a-resend.md)

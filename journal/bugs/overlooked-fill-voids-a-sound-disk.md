@@ -27,3 +27,8 @@ If the other two have their disks, the status asks for `confirm-not-restored`. I
 
 `a_fill_that_only_an_overlooked_peer_has_heard_of_voids_no_disk`, in `testing/sim/tests/sim/outdated_disks.rs`, is expected to fail.
 `an_operator_ends_the_wait_for_such_a_disk_and_loses_nothing` takes both ways out, in eight schedules each.
+
+## A relative
+
+`--seed 71013286` was the only failure in 200,000 fresh plain seeds at 50e253c8. Node `s2a` ran on two machines, and each process took a higher epoch in turn, until both had given up their disks.
+In the same 8 ms the simulator wiped `s2c`, since `s2a` had just recovered. With two of three disks counted as lost, the shard waited for an operator. Nothing was lost, and no fix was tried.

@@ -26,9 +26,10 @@ pub(super) struct LateWrites {
 }
 
 /// Whether it may be a write without a token. The log has no limits, and only one shard has the token.
+/// In a batch, one member's token does nothing for the others.
 fn may_have_limit(open: &Open) -> bool {
     let may_lack_token =
-        || !open.part.has_token() && !open.part.is_cross_shard_read && open.part.control().is_none();
+        || open.part.token.is_none() && !open.part.is_cross_shard_read && open.part.control().is_none();
     if open.progress.is_inherited() { may_lack_token() } else { open.limit.is_some() }
 }
 

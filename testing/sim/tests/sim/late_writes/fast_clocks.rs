@@ -1,6 +1,6 @@
 //! A write of several shards takes the highest of their timestamps, which may be far ahead. It still lands soon or never.
 
-use skein_data::Output;
+use skein_data::{Key, Output, Token, TokenUse, Transaction};
 use skein_protocol::Ticket;
 use skein_sim::world::Conditions;
 
@@ -26,6 +26,14 @@ enum Outage {
 /// Shard 1's timestamps are a minute ahead. Shard 0 logs its part of `abandoned`, and fails before it hears of shard 1's. It comes back
 /// some time before it hears of that.
 fn abandon(abandoned: &str, outage: Outage, deaf_us: u64) -> TestResult<TestCluster> {
+    abandon_request(|cluster| cluster.transaction(None, abandoned), outage, deaf_us)
+}
+
+fn abandon_request(
+    abandoned: impl Fn(&TestCluster) -> TestResult<Transaction>,
+    outage: Outage,
+    deaf_us: u64,
+) -> TestResult<TestCluster> {
     let mut cluster = TestCluster::new(settings(3))?;
     cluster.call("s2a", "set x0 first, set n0 0, set x1 first")?;
     cluster.world.set_clock(node("s1a")?, 60 * SECOND_US as i64);
@@ -35,7 +43,8 @@ fn abandon(abandoned: &str, outage: Outage, deaf_us: u64) -> TestResult<TestClus
     for (from, to) in ["s1a", "s1b", "s1c"].into_iter().flat_map(|from| REPLICAS.map(|to| (from, to))) {
         cluster.world.cut(node(from)?, node(to)?, OUTAGE_US + deaf_us);
     }
-    cluster.ask("s2a", abandoned)?;
+    let request = abandoned(&cluster)?;
+    cluster.world.submit(node("s2a")?, request).ok_or("the delegate is down")?;
     cluster.run(4 * DELAY_US)?;
     let crashed = Vec::from_iter(cluster.world.nodes().take(match outage {
         Outage::AllPause => 0,
@@ -75,8 +84,15 @@ fn insist_on(
 }
 
 fn check_later_write_stays(abandoned: &str, outage: Outage) -> TestResult {
+    check_later_write_outlasts(|cluster| cluster.transaction(None, abandoned), outage)
+}
+
+fn check_later_write_outlasts(
+    abandoned: impl Fn(&TestCluster) -> TestResult<Transaction>,
+    outage: Outage,
+) -> TestResult {
     for deaf_us in (0..200).step_by(4).map(|delays| delays * DELAY_US) {
-        let mut cluster = abandon(abandoned, outage, deaf_us)?;
+        let mut cluster = abandon_request(&abandoned, outage, deaf_us)?;
         insist(&mut cluster, "set x0 new")?;
         cluster.run(2 * SECOND_US)?;
         let found = cluster.call("s0a", "get x0")?;
@@ -93,6 +109,17 @@ fn an_inherited_write_overwrites_no_later_one_after_its_shards_time_stood_still(
 #[test]
 fn an_inherited_write_overwrites_no_later_one_after_a_long_election() -> TestResult {
     check_later_write_stays("set x0 old, set x1 old", Outage::MajorityCrashes)
+}
+
+#[test]
+fn an_inherited_write_overwrites_no_later_one_although_a_block_of_its_pipeline_has_a_token() -> TestResult {
+    let pipeline = |cluster: &TestCluster| {
+        let key = Key::token(cluster.key("order0")?.name);
+        let token = Token { key, sent_ms: None, purpose: TokenUse::Once { fingerprint: 1 } };
+        let block = cluster.transaction(Some(token), "add n0 1")?;
+        Ok(Transaction::batch([&block, &cluster.transaction(None, "set x0 old, set x1 old")?]))
+    };
+    check_later_write_outlasts(pipeline, Outage::MajorityCrashes)
 }
 
 #[test]
