@@ -178,6 +178,14 @@ func rows() (all []row) {
 		row{"TTL", 1, 100, func(c *client) { c.add("TTL", "e:"+among(expiring)) }},
 		row{"PTTL", 1, 100, func(c *client) { c.add("PTTL", "e:"+among(expiring)) }},
 		row{"limiter", 1, 100, func(c *client) { c.add("EVALSHA", c.digests["limiter"], "1", "rate:"+among(1000)) }},
+		row{"limiter of commands", 1, 100, func(c *client) {
+			key := "count:" + among(1000)
+			c.add("MULTI")
+			c.add("INCR", key)
+			c.add("PEXPIRE", key, "60000", "NX")
+			c.add("PTTL", key)
+			c.add("EXEC")
+		}},
 	)
 }
 

@@ -38,6 +38,8 @@ struct Cell {
     last_us: u64,
     starved: u32,
     period: u64,
+    /// The scripts that have been new in this period.
+    scripts: [Option<[u8; 20]>; 4],
 }
 
 impl Default for Heat {
@@ -54,21 +56,38 @@ impl Heat {
         let halve = |count: u32| count.unbounded_shr(halvings.min(32) as u32);
         [cell.attempts, cell.overlaps, cell.starved] =
             [cell.attempts, cell.overlaps, cell.starved].map(halve);
-        cell.period += halvings;
+        if halvings > 0 {
+            (cell.period, cell.scripts) = (cell.period + halvings, Default::default());
+        }
         action(cell, hash)
     }
 
-    /// Counts an attempt that depends on the key, of a request that came at `began_us`.
-    pub fn note_attempt(&self, key: &Key, [began_us, now_us]: [u64; 2]) {
-        self.with(key, now_us, |cell, hash| match cell.attempts {
-            _ if cell.hash == hash => {
-                cell.attempts = cell.attempts.saturating_add(1);
-                cell.overlaps = cell.overlaps.saturating_add((began_us < cell.last_us + QUICKEST_US).into());
-                cell.last_us = now_us;
+    /// Counts an attempt that depends on the key, of a request that came at `began_us`. Returns whether the key [is crowded](Self::is_crowded).
+    pub fn note_attempt(&self, key: &Key, [began_us, now_us]: [u64; 2]) -> bool {
+        self.with(key, now_us, |cell, hash| {
+            match cell.attempts {
+                _ if cell.hash == hash => {
+                    cell.attempts = cell.attempts.saturating_add(1);
+                    cell.overlaps =
+                        cell.overlaps.saturating_add((began_us < cell.last_us + QUICKEST_US).into());
+                    cell.last_us = now_us;
+                }
+                0 => {
+                    *cell =
+                        Cell { hash, attempts: 1, last_us: now_us, period: cell.period, ..Cell::default() }
+                }
+                _ => cell.attempts -= 1,
             }
-            0 => *cell = Cell { hash, attempts: 1, last_us: now_us, period: cell.period, ..Cell::default() },
-            _ => cell.attempts -= 1,
-        });
+            cell.hash == hash && cell.overlaps >= CROWD
+        })
+    }
+
+    /// Returns true about once a second for each of the first few scripts at a key.
+    pub fn is_new_script(&self, key: &Key, sha1: [u8; 20], now_us: u64) -> bool {
+        self.with(key, now_us, |cell, _| {
+            let place = cell.scripts.iter_mut().find(|other| other.is_none_or(|other| other == sha1));
+            place.is_some_and(|place| place.replace(sha1).is_none())
+        })
     }
 
     pub fn attempts(&self, key: &Key, now_us: u64) -> u32 {
@@ -93,7 +112,7 @@ impl Heat {
 fn a_popular_key_stands_out_among_many_others_and_then_cools() {
     let (heat, train) = (Heat::default(), Key::data("train"));
     let wallets = Vec::from_iter((0..10_000).map(|rider| Key::data(format!("wallet{rider}"))));
-    wallets.iter().flat_map(|wallet| [wallet, &train]).for_each(|key| heat.note_attempt(key, [0, 1]));
+    wallets.iter().flat_map(|wallet| [wallet, &train]).for_each(|key| _ = heat.note_attempt(key, [0, 1]));
     let attempts = heat.attempts(&train, 0);
     assert!(attempts > 9_000 && wallets.iter().all(|wallet| heat.attempts(wallet, 0) <= 1));
     assert!(heat.is_crowded(&train, 1) && !heat.note_starved(&train, 1));

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use skein_data::{Cost, Key, Record, Version};
 
 use crate::heat::Heat;
+use crate::waiting_scripts::WaitingScripts;
 
 /// Keys that share a slot push each other out, unless the first is hot.
 const SLOTS: usize = 128;
@@ -53,6 +54,8 @@ pub struct HotKeys {
     slots: [Mutex<Option<Slot>>; SLOTS],
     /// No key is hot after this time.
     until_us: AtomicU64,
+    /// No line that was [opened](Self::open_line) lasts beyond this time.
+    lines_until_us: AtomicU64,
     /// How many requests have taken turns.
     turns: AtomicU64,
     /// Contended scripts wait in line, and no shard decides them. Set it under total order: they would hold up all other requests there.
@@ -60,6 +63,8 @@ pub struct HotKeys {
     pub prefers_lines: bool,
     pub(crate) heat: Heat,
     pub(crate) batch_lines: BatchLines,
+    /// The scripts that wait for a joint batch.
+    pub waiting: WaitingScripts,
 }
 
 #[derive(Debug)]
@@ -78,11 +83,17 @@ struct Slot {
     amounts: Option<[u8; 20]>,
 }
 
+impl Slot {
+    fn new(key: &Key, version: Option<Version>, fetched_us: u64) -> Self {
+        Self { key: key.clone(), version, fetched_us, hot: None, turns: None, loss: None, amounts: None }
+    }
+}
+
 impl Default for HotKeys {
     fn default() -> Self {
         let slots = std::array::from_fn(|_| Mutex::default());
-        let (until_us, turns, heat, batch_lines) = Default::default();
-        Self { slots, until_us, turns, prefers_lines: false, heat, batch_lines }
+        let (until_us, lines_until_us, turns, heat, batch_lines, waiting) = Default::default();
+        Self { slots, until_us, lines_until_us, turns, prefers_lines: false, heat, batch_lines, waiting }
     }
 }
 
@@ -113,19 +124,10 @@ impl HotKeys {
                 slot.hot = until_us.map(|until_us| (Arc::new(fetched.clone()), until_us));
                 (slot.version, slot.fetched_us) = (fetched.version(), now_us);
             }
-            Some(slot) if is_hot(slot) => {}
-            other => {
-                let (key, version) = (key.clone(), fetched.version());
-                *other = Some(Slot {
-                    key,
-                    version,
-                    fetched_us: now_us,
-                    hot: None,
-                    turns: None,
-                    loss: None,
-                    amounts: None,
-                });
+            Some(slot)
+                if is_hot(slot) || (self.has_lines(now_us) && slot.turns.is_some_and(|it| now_us < it.1)) => {
             }
+            other => *other = Some(Slot::new(key, fetched.version(), now_us)),
         }
     }
 
@@ -150,6 +152,18 @@ impl HotKeys {
 
     pub(crate) fn note_turn(&self, key: &Key, sha1: [u8; 20], now_us: u64) {
         self.with(key, |slot| slot.turns.replace((sha1, now_us + HOT_US)));
+    }
+
+    /// The same for a key that need not be hot yet, and for requests that have not seen it change.
+    pub(crate) fn open_line(&self, key: &Key, sha1: [u8; 20], now_us: u64) {
+        let mut slot = self.slot(key).lock();
+        slot.take_if(|other| other.key != *key);
+        slot.get_or_insert_with(|| Slot::new(key, None, 0)).turns = Some((sha1, now_us + HOT_US));
+        self.lines_until_us.fetch_max(now_us + 2 * HOT_US, Ordering::Relaxed);
+    }
+
+    pub(crate) fn has_lines(&self, now_us: u64) -> bool {
+        now_us < self.lines_until_us.load(Ordering::Relaxed)
     }
 
     pub(crate) fn note_loss(&self, key: &Key, sha1: [u8; 20], now_us: u64) {

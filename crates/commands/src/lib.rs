@@ -49,6 +49,7 @@ mod subscribers;
 mod survey;
 mod table;
 mod user_load;
+mod waiting_scripts;
 
 pub use audit::Caller;
 pub use node::{Audited, Deed, Member, NodeInfo};

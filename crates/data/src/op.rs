@@ -141,7 +141,7 @@ impl Op {
     }
 
     /// Another operation on the same deadline.
-    pub(crate) fn on_same_deadline(&self, other: ExpiryOp) -> Self {
+    pub fn on_same_deadline(&self, other: ExpiryOp) -> Self {
         if let Self::FieldExpiry(on) = self { other.on_field(on.0.clone()) } else { other.into() }
     }
 

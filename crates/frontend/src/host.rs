@@ -5,14 +5,17 @@ use std::sync::Arc;
 
 use skein_commands::script::Attempt;
 use skein_commands::{NodeInfo, SlowScript, Survey};
-use skein_data::Walk;
-use skein_protocol::Ticket;
+use skein_data::{Answer, Walk};
+use skein_protocol::{Refusal, Ticket};
 
 use crate::open_wait::WaitChange;
 use crate::socket::Socket;
 
 /// Held by a new connection until its first answer. An overloaded node lets only so many in at once.
 pub type Permit = Arc<()>;
+
+/// What a replica says to a request.
+pub type Reply = Result<Answer, Refusal>;
 
 /// The node of one frontend. Whatever takes time is only started here, and its end is reported to [`Clients`](crate::Clients).
 ///
@@ -40,6 +43,16 @@ pub trait Host {
 
     /// A session has given out this transaction. It may yet be refused before it is submitted.
     fn observe(&mut self, ticket: Ticket, attempt: &Attempt, now_us: u64);
+
+    /// The name of this frontend's ticket among those of all the node's frontends.
+    fn ticket_in_node(&self, ticket: Ticket) -> Ticket {
+        ticket
+    }
+
+    /// Takes replies under [such names](Self::ticket_in_node). Returns those that are this frontend's, under its own tickets.
+    fn pass_to_other_frontends(&mut self, replies: Vec<(Ticket, Reply)>) -> Vec<(Ticket, Reply)> {
+        replies
+    }
 
     /// Runs a script in the background. [`Clients::finish`](crate::Clients::finish) must follow.
     fn run_slow(&mut self, ticket: Ticket, script: Box<SlowScript>);

@@ -10,8 +10,8 @@
 //!
 //! - A majority confirms the leadership after the leader has looked, so no successor had voted or delivered by then.
 //! - A watermark counts only with the leadership that gave it, since no other knows what came after it.
-//! - A key that is found alive was alive at that earlier moment too. A `TTL` is taken at the watermark's time, and must still be true when
-//!   the leader looks. A part that shows the time more closely goes through the log.
+//! - A key that is found alive was alive at that earlier moment too. A `TTL` or `PTTL` is taken at the watermark's time, and must still be true when
+//!   the leader looks.
 
 use skein_data::{Map, Op, Part, Precision, Space, Step};
 use skein_format::Watermark;
@@ -41,15 +41,15 @@ pub struct WriteHistory {
 #[derive(Clone, Copy, Debug)]
 pub struct Since(u64);
 
-/// Whether a part may be read so: its verdict shows only the records that it looks up, and no more of the time than a `TTL` does.
-pub fn shows_only_records(part: &Part) -> bool {
+/// Whether a part may be read so: its verdict shows only the records that it looks up, and the time no more closely than with this `precision`.
+pub fn shows_only_records(part: &Part, precision: Precision) -> bool {
     let shows_more = |step: &Step| {
         step.key.space == Space::All
             || matches!(step.op, Op::Walk(_) | Op::Control(_) | Op::Listing(_) | Op::Missed(_))
             || matches!(step.op, Op::Headcount(_) | Op::ReadTime)
     };
     // A script could count other lifetimes from the time in its verdict.
-    let closest = if part.has_expectations() { None } else { Some(Precision::Seconds) };
+    let closest = if part.has_expectations() { None } else { Some(precision) };
     !part.steps.iter().any(shows_more) && part.shows_time() <= closest && !part.has_seen_lifetime()
 }
 

@@ -77,3 +77,12 @@ pub(crate) fn in_programs_terms(mut answer: Answer) -> Answer {
     }
     answer
 }
+
+pub(crate) fn is_decline(answer: &Answer) -> bool {
+    match answer {
+        Answer::ScriptFailed(failure) => {
+            matches!(failure.cause, Cause::Rejected(Rejection::Declined { .. }) | Cause::Declined(_))
+        }
+        _ => matches!(answer, Answer::Rejected(Rejection::Declined { .. })),
+    }
+}

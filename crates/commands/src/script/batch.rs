@@ -7,13 +7,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skein_data::script::{BatchRerun, RunKind, ScriptRun, decisive_keys, is_ending, seen_keys};
-use skein_data::{Answer, Key, Op, ShardId, SlotMap, Step, Transaction, Write};
+use skein_data::script::{BatchRerun, Expected, RunKind, ScriptRun, decisive_keys, is_ending, seen_keys};
+use skein_data::{Answer, ExpiryOp, Key, Op, Precision, ShardId, SlotMap, Step, Transaction, Write};
 
 use super::batch_line::{MAX_CONFLICTS, Way};
 use super::members::{count, read_for};
 use super::run::Run;
 use super::{Attempt, Execution, Legacy, Next, ScriptHost};
+use crate::one_clock::OneClock;
 
 /// A script that needs more rounds of keys is better off alone, where its loops are imitated.
 const MAX_RUNS: u32 = 12;
@@ -90,7 +91,7 @@ impl Execution {
         };
         let kind = if self.runs == 1 { RunKind::First } else { RunKind::Repeated };
         let script_run = Some(ScriptRun { kind, for_decider, batch: batch.map(Box::new), turn: None });
-        self.commit(Attempt { transaction: self.transaction(run), program, script_run, lapse_us: None }, host)
+        self.commit(Attempt { program, script_run, ..self.transaction(run).into() }, host)
     }
 
     /// Whether a batch with these answers seems to have met changes by other clients.
@@ -167,11 +168,35 @@ impl Execution {
 }
 
 impl Run {
+    /// The first member that reads a lifetime on a second shard.
+    pub(super) fn second_clock(&self, slots: &SlotMap) -> Option<u32> {
+        let mut one_clock = OneClock::for_pipeline(slots);
+        Step::by_member(&self.steps).find(|steps| !one_clock.admits(steps)).map(|steps| steps[0].member())
+    }
+
+    /// Ends a batch before that.
+    pub(super) fn keep_to_one_clock(&mut self, slots: &SlotMap) {
+        if let Some(member) = self.second_clock(slots) {
+            keep_members(self, member);
+            self.writes = None;
+        }
+    }
+
     /// Makes one transaction of a batch's members, and adds `reads`.
     pub(super) fn turn_into_fetch(&mut self, reads: Vec<(Op, Key)>) {
         let members = count(&self.steps);
         self.steps.retain(|step| !is_ending(step) && !matches!(step.op, Op::Token(_)));
         self.steps.iter_mut().for_each(|step| step.position = 0);
+        // The records have the deadlines, and no shard need prove its time for those.
+        for step in &mut self.steps {
+            match step.op {
+                Op::Expect(Expected::Left { .. }) => step.op = Op::Expect(Expected::Unknown),
+                _ if step.shows_time() >= Some(Precision::Seconds) => {
+                    step.op = step.op.on_same_deadline(ExpiryOp::ExpireTime)
+                }
+                _ => {}
+            }
+        }
         self.fetch(reads);
         self.fetch_ends_of_lists(members.into());
     }

@@ -62,6 +62,11 @@ impl Execution {
         unknown_keys: &BTreeSet<Key>,
         host: &dyn ScriptHost,
     ) -> Next {
+        run.keep_to_one_clock(host.slot_map());
+        // Its members make no runs of their own in line, which would show that.
+        if let Some(first) = self.program.members().next().filter(|_| self.is_joint) {
+            self.contention.keep_line_if_needed(&run, &first, host);
+        }
         let (slots, has_turn) = (host.slot_map(), self.contention.has_turn());
         let requirements = self.unread_requirements(&run, slots);
         self.has_advanced = run.first_guess(unknown_keys).is_some();
@@ -78,7 +83,9 @@ impl Execution {
             run.into_fetch()
         };
         let Some(transaction) = transaction else { return self.give_up_batch() };
-        let turn = self.contention.turn_of_batch(is_last, self.forecast.run_us).map(Box::new);
+        // A joint batch keeps its turn until it is answered. The next is waiting already, and its small fetch would overtake these steps.
+        let ends_turn = is_last && !self.is_joint;
+        let turn = self.contention.turn_of_batch(is_last, ends_turn, self.forecast.run_us).map(Box::new);
         let script_run = Some(ScriptRun { kind: RunKind::First, turn, ..ScriptRun::default() });
         self.commit(Attempt { script_run, ..transaction.into() }, host)
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use skein_data::script::{Turn, give_endings_to_decider, seen_keys};
+use skein_data::script::{Turn, decisive_keys, give_endings_to_decider, seen_keys};
 use skein_data::{Cost, Key, SlotMap, Step, Transaction, Write};
 
 use super::Execution;
@@ -120,9 +120,6 @@ impl Contention {
         [began_us, running_us]: [u64; 2],
         host: &dyn ScriptHost,
     ) -> Option<Turn> {
-        if is_whole {
-            self.note_attempt(run, began_us, host);
-        }
         let has_other_amounts =
             is_whole && may_borrow(program) && self.note_amounts(run, program, host).is_some();
         let must_wait = prefers_lines(host) && !run.has_one_shard(host.slot_map());
@@ -137,7 +134,12 @@ impl Contention {
         {
             hot.note_loss(key, eval.sha1, host.monotonic_us());
         }
-        if self.turn.is_none() && !(self.changed.is_empty() && self.recalled.is_empty()) && run.writes() {
+        // A line is cheap for a script that can wait for a joint batch, so that need not have seen the key change.
+        let may_follow = may_borrow(program) && host.hot_keys().is_some_and(|hot| hot.has_lines(began_us));
+        if self.turn.is_none()
+            && (may_follow || !(self.changed.is_empty() && self.recalled.is_empty()))
+            && run.writes()
+        {
             let (eval, hot, now_us) = (program.scripts().next()?, host.hot_keys()?, host.monotonic_us());
             let key = if is_starved {
                 let key = run
@@ -150,7 +152,8 @@ impl Contention {
                 key
             } else {
                 let needs_turn = |key| must_wait || hot.needs_turn(key, eval.sha1, now_us);
-                run.decisive_keys().find(|&key| self.is_hot(key) && needs_turn(key))?
+                let follows = |key| may_follow && hot.needs_turn(key, eval.sha1, now_us);
+                run.decisive_keys().find(|&key| (self.is_hot(key) && needs_turn(key)) || follows(key))?
             };
             if conflicts < CONFLICTS_BEFORE_LAST_RESORT
                 && hot.keys_lost_at(eval.sha1, now_us) > MAX_KEYS_WITH_LINES
@@ -175,7 +178,15 @@ impl Contention {
 
     pub fn join_line(&mut self, key: Key, began_us: u64, hot: &HotKeys) {
         let request = hot.next_turn();
-        self.turn = Some(Turn { key, request, began_us, running_us: 0, is_held: false, is_ending: false });
+        self.turn = Some(Turn {
+            key,
+            request,
+            began_us,
+            running_us: 0,
+            is_held: false,
+            is_ending: false,
+            joinable: None,
+        });
     }
 
     pub fn is_in_line(&self) -> bool {
@@ -186,10 +197,10 @@ impl Contention {
         self.turn.as_ref().is_some_and(|turn| turn.is_held)
     }
 
-    /// The turn for a batch's next attempt. If that `is_last`, it ends the turn.
-    pub fn turn_of_batch(&mut self, is_last: bool, running_us: u64) -> Option<Turn> {
+    /// The turn for a batch's next attempt. If that `is_last`, it should commit.
+    pub fn turn_of_batch(&mut self, is_last: bool, is_ending: bool, running_us: u64) -> Option<Turn> {
         let turn = self.turn.as_mut()?;
-        (self.should_commit, turn.is_ending, turn.running_us) = (is_last, is_last, running_us);
+        (self.should_commit, turn.is_ending, turn.running_us) = (is_last, is_ending, running_us);
         Some(turn.clone())
     }
 
@@ -206,19 +217,28 @@ impl Contention {
         Some(())
     }
 
-    /// Counts the keys that `run` may contend for. One that reads one shard has its decider anyway, and is spared that until it knows of a hot key.
-    fn note_attempt(&self, run: &Run, began_us: u64, host: &dyn ScriptHost) {
-        let matters =
-            run.decisive_keys().any(|key| self.is_hot(key)) || !run.reads_one_shard(host.slot_map());
-        let Some(hot) = host.hot_keys().filter(|_| matters) else { return };
+    /// Counts the keys that `run` may contend for, and returns one with a crowd. A run that reads one shard has its decider anyway,
+    /// and counts only the first key that it draws from until it knows of a hot one.
+    pub fn note_attempt<'a>(&self, run: &'a Run, began_us: u64, host: &dyn ScriptHost) -> Option<&'a Key> {
+        let (hot, slots) = (host.hot_keys()?, host.slot_map());
+        let is_crowded = |key: &&Key| hot.heat.note_attempt(key, [began_us, host.monotonic_us()]);
+        let matters = run.decisive_keys().any(|key| self.is_hot(key)) || !run.reads_one_shard(slots);
+        if !matters {
+            return drawn_key(&run.steps).filter(|_| !run.has_one_shard(slots)).filter(is_crowded);
+        }
         let (read, written) = (BTreeSet::from_iter(run.decisive_keys()), run.written_keys());
         let contended = read.into_iter().filter(|key| written.contains(key) || self.is_hot(key));
-        contended.for_each(|key| hot.heat.note_attempt(key, [began_us, host.monotonic_us()]));
+        contended.filter(is_crowded).min()
     }
 
     /// A node soon lets a script try a decider again, unless its runs keep writing other things on other shards. Other values are no
     /// obstacle if they can be revised. They are if each run also asks for other fields of a hot key, whose pages no node then has.
-    fn keep_line_if_needed(&mut self, run: &Run, program: &Transaction, host: &dyn ScriptHost) -> Option<()> {
+    pub fn keep_line_if_needed(
+        &mut self,
+        run: &Run,
+        program: &Transaction,
+        host: &dyn ScriptHost,
+    ) -> Option<()> {
         let (key, slots, read) =
             (&self.turn.as_ref()?.key, host.slot_map(), BTreeSet::from_iter(run.decisive_keys()));
         let is_elsewhere = |step: &&Step| {
@@ -271,8 +291,13 @@ impl Contention {
     }
 }
 
+/// The first key that is read by writing, as with `INCR`.
+pub(super) fn drawn_key(steps: &[Step]) -> Option<&Key> {
+    steps.windows(2).filter(|pair| pair[0].op.writes()).find_map(|pair| decisive_keys(&pair[1..]).next())
+}
+
 /// Whether its decider takes loans. The shared parts of merged scripts are not lent.
-fn may_borrow(program: &Transaction) -> bool {
+pub(super) fn may_borrow(program: &Transaction) -> bool {
     program.may_be_revised() && !program.scripts().any(|eval| eval.is_merged)
 }
 

@@ -15,7 +15,6 @@ use skein_data::{
 
 use super::run::{self, CpuClock, Limits, Run, times_needed};
 use crate::added_entries::AddedEntries;
-use crate::one_clock::OneClock;
 
 /// A run takes no further member once it has used the steps that so many may have. That is about 5 ms, or a few hundred sales.
 pub(super) const ROOM_AT_DELEGATE: u64 = 6;
@@ -28,6 +27,9 @@ const MAX_BYTES: usize = MAX_OUTPUT_BYTES / 4;
 /// No client sees this, for the rejection outranks it.
 const BOUND_TO_BE_DECLINED: &str = "ERR a requirement of this block is not met";
 
+/// Says whether a member with these steps may join those before it, for the clocks that they read.
+pub(super) type AdmitsClocks<'a> = &'a mut dyn FnMut(&[Step]) -> bool;
+
 /// One more than the index of the last member.
 pub(super) fn count(steps: &[Step]) -> u32 {
     steps.last().map_or(0, |last| last.member() + 1)
@@ -38,14 +40,14 @@ pub(super) fn run(
     (program, visible_shard): (&Transaction, Option<ShardId>),
     source: &dyn Source,
     (mut unix_us, clock): (u64, CpuClock),
-    (limits, room): (Limits, u64),
+    (limits, room, admits_clocks): (Limits, u64, AdmitsClocks),
     work: &mut u64,
 ) -> Option<Run> {
     if !program.is_batch() {
         return run::run((program, visible_shard), source, (unix_us, clock), limits, work);
     }
     let (earlier, mut added) = (Earlier::new(source, unix_us / 1_000), AddedEntries::default());
-    let (mut whole, mut one_clock) = (Run::default(), OneClock::for_pipeline(source.slots()));
+    let mut whole = Run::default();
     let (most_work, mut bytes) = (*work + room * limits.steps(), 0);
     // A shard's share has only some of the indexes.
     let indexes = Step::by_member(&program.steps).map(|steps| steps[0].member());
@@ -61,7 +63,7 @@ pub(super) fn run(
         let has_room = whole.steps.len() + member.steps.len() < MAX_STEPS && bytes <= MAX_BYTES;
         if !has_room
             || !member.fits_among_runs()
-            || !one_clock.admits(&member.steps)
+            || !admits_clocks(&member.steps)
             || added.could_be_lost_to(&member.steps, || unix_us)
         {
             break;
@@ -78,6 +80,18 @@ pub(super) fn run(
     }
     whole.writes = (!whole.has_missed).then(|| earlier.into_writes(&whole.steps));
     (!whole.steps.is_empty()).then_some(whole)
+}
+
+/// A run of `program` on what the `earlier` steps will leave.
+pub(super) fn run_after(
+    earlier: &[Step],
+    program: &Transaction,
+    source: &dyn Source,
+    unix_us: u64,
+) -> Option<Run> {
+    let source = Earlier::new(source, unix_us / 1_000);
+    source.add(earlier);
+    run::run((program, None), &source, (unix_us, &|| 0), Limits::INLINE, &mut 0)
 }
 
 /// Whether a member's run rests on nothing but records, so that it needs no requests of its own.

@@ -5,6 +5,7 @@ use skein_data::script::{Eval, Rerun, Source};
 
 use super::members;
 use super::run::{CpuClock, Limits};
+use crate::one_clock::OneClock;
 
 /// Runs a request's scripts for its shard's leader; see [`RunScripts`](skein_data::script::RunScripts).
 pub fn rerun(program: &Transaction, source: &dyn Source, unix_us: u64, allowance_bytes: u64) -> Rerun {
@@ -23,11 +24,12 @@ pub fn rerun_by(
     let steps = (allowance_bytes / Eval::work_bytes(1)).min(Limits::INLINE.steps());
     let is_hurried = clock.is_some() && steps < Limits::INLINE.steps();
     let (limits, mut work) = (Limits::INLINE.with_steps(steps, is_hurried), 0);
+    let mut one_clock = OneClock::for_pipeline(source.slots());
     let run = members::run(
         (program, None),
         source,
         (unix_us, clock.unwrap_or(&|| 0)),
-        (limits, members::ROOM_AT_LEADER),
+        (limits, members::ROOM_AT_LEADER, &mut |steps| one_clock.admits(steps)),
         &mut work,
     );
     // Only the client's node can search for keys, or ask other shards.

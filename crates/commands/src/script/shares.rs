@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use skein_data::script::{Share, decisive_keys, give_endings_to_decider};
-use skein_data::{Key, ShardId, SlotMap, Step, Transaction};
+use skein_data::{Key, Precision, ShardId, SlotMap, Step, Transaction};
 
+use super::contention::drawn_key;
 use super::run::Run;
 use super::{Execution, ScriptHost};
 
@@ -22,28 +23,32 @@ impl Execution {
     pub(super) fn owners(&self, run: &Run, slots: &SlotMap) -> Owners {
         let mut owners = Owners::new();
         let has_hot_key = || run.decisive_keys().any(|key| self.contention.is_hot(key));
-        if run.writes() && (self.expects_rivals || self.conflicts > 0 || has_hot_key()) {
+        // Only its leader knows the time that a shard will show.
+        let reads_clocks = run.second_clock(slots).is_some();
+        if run.writes() && (reads_clocks || self.expects_rivals || self.conflicts > 0 || has_hot_key()) {
             for steps in Step::by_member(&run.steps) {
                 if let Some(key) = self.most_contended(steps) {
                     owners.entry(slots.shard_of(key)).or_default().insert(steps[0].member(), key.clone());
                 }
             }
         }
-        let is_worthwhile =
-            owners.len() > 1 && owners.values().map(BTreeMap::len).sum::<usize>() >= MIN_MEMBERS;
+        let is_worthwhile = owners.len() > 1
+            && (reads_clocks || owners.values().map(BTreeMap::len).sum::<usize>() >= MIN_MEMBERS);
         if is_worthwhile { owners } else { Owners::new() }
     }
 
-    /// The key of a member that is likeliest to change: a hot one, or else one that it reads by writing, as with `INCR`.
+    /// The key of a member that is likeliest to change: one whose lifetime it reads, a hot one, or else one that it reads by writing, as with `INCR`.
     fn most_contended<'a>(&self, steps: &'a [Step]) -> Option<&'a Key> {
-        let drawn = || {
-            steps
-                .windows(2)
-                .filter(|pair| pair[0].op.writes())
-                .find_map(|pair| decisive_keys(&pair[1..]).next())
-        };
         let hot = decisive_keys(steps).find(|key| self.contention.is_hot(key));
-        hot.or_else(drawn).or_else(|| decisive_keys(steps).next_back())
+        let timed = steps
+            .iter()
+            .filter(|step| step.shows_time() >= Some(Precision::Seconds))
+            .max_by_key(|step| step.shows_time());
+        timed
+            .map(|step| &step.key)
+            .or(hot)
+            .or_else(|| drawn_key(steps))
+            .or_else(|| decisive_keys(steps).next_back())
     }
 
     /// Gives each shard the replies of its members. One whose members have read too much elsewhere gets no share.

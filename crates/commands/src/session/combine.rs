@@ -96,17 +96,23 @@ pub(super) struct Combination<'a> {
     entries: usize,
     has_watches: bool,
     batches_scripts: bool,
-    clocks: FewClocks<'a>,
+    pub clocks: FewClocks<'a>,
     host: &'a dyn NodeInfo,
 }
 
 impl<'a> Combination<'a> {
     /// `has_watches` says that the next block needs guards, which it gets only once it is at the front.
-    pub fn new(max_units: usize, has_watches: bool, may_batch_scripts: bool, host: &'a dyn NodeInfo) -> Self {
-        let (plans, traits) = Default::default();
-        let clocks = FewClocks::new(host.slot_map());
+    pub fn new(
+        max_units: usize,
+        has_watches: bool,
+        may_batch_scripts: bool,
+        (most_exact, has_timed_scripts): (usize, bool),
+        host: &'a dyn NodeInfo,
+    ) -> Self {
+        let traits = Traits { is_other: has_timed_scripts, ..Traits::default() };
+        let clocks = FewClocks::new(host.slot_map(), most_exact);
         Self {
-            plans,
+            plans: Vec::new(),
             added: AddedEntries::default(),
             traits,
             max_units,

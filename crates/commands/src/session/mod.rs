@@ -1,6 +1,7 @@
 //! The state machine of one client connection: which request runs next, and when to stop reading.
 
 mod blocked;
+mod clocks;
 mod combine;
 mod counting;
 mod entry;
@@ -332,10 +333,13 @@ impl Session {
                     Some((id, Request::Run(Attempt { transaction, .. })))
                         if transaction.scripts().next().is_some() =>
                     {
-                        self.scripts.start(id, transaction, self.interpreter.visible_shard(), node);
+                        let limits = (self.interpreter.visible_shard(), self.pipeline.clocks.most_exact());
+                        self.scripts.start(id, transaction, limits, node);
                     }
                     Some((id, Request::Run(mut attempt))) => {
-                        attempt.transaction.fail_if_two_clocks(node.slot_map());
+                        if self.pipeline_request != Some(id) || !self.pipeline.clocks.is_trying {
+                            attempt.transaction.fail_if_two_clocks(node.slot_map());
+                        }
                         return Some((id, Request::Run(attempt)));
                     }
                     other => {
@@ -388,6 +392,7 @@ impl Session {
                 *work = Work::Reply(self.interpreter.answer_local(words, node, budget_bytes)?);
             }
             let waiting = self.pipeline.len();
+            self.pipeline.clocks.is_patient = !self.interpreter.database().is_zero();
             if let Some(request) = self.pipeline.advance(node, &mut self.output) {
                 let id = self.issue_id();
                 self.pipeline_request = Some(id);

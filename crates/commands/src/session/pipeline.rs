@@ -11,6 +11,7 @@ use skein_data::{Answer, Rejection, Warm};
 
 use super::Request;
 use super::blocked::{Blocked, Unanswered};
+use super::clocks::Clocks;
 use super::combine::{Combination, Combined};
 use super::entry::{Entry, Passed};
 use super::overdue::{Delay, Started};
@@ -45,6 +46,7 @@ pub(super) struct Pipeline {
     window: Window,
     script_batches: ScriptBatches,
     probation: Probation,
+    pub clocks: Clocks,
     pub size_bytes: usize,
     /// Those for the next block.
     pub watches: Watches,
@@ -130,7 +132,7 @@ impl Pipeline {
 
     /// Takes back the running transaction, which has had no effect. Its first unit now runs alone, and the window grows from there.
     pub fn split(&mut self) {
-        self.running = 0;
+        (self.running, self.clocks.is_trying) = (0, false);
         self.window.restart();
         self.script_batches.on_answered(0);
     }
@@ -342,12 +344,30 @@ impl Pipeline {
     /// Combines the units at the front, if there are several. Their plans stay, in case they must be sent again.
     fn combine(&mut self, node: &dyn NodeInfo) -> Option<Combined> {
         self.window.widen_if_due(node);
-        let mut combination = Combination::new(
-            self.window.units(),
-            !self.watches.is_empty(),
-            self.script_batches.begin_round(node),
-            node,
-        );
+        self.clocks.begin_round(node);
+        let may_batch_scripts = self.script_batches.begin_round(node);
+        let mut combination = self.choose_units(may_batch_scripts, self.clocks.most_exact(), node);
+        if combination.clocks.gains_too_little() {
+            combination = self.choose_units(may_batch_scripts, 1, node);
+        }
+        let (units, has_several_clocks) = (combination.units(), combination.clocks.has_several_exact());
+        let combined = combination.finish();
+        self.window.on_sent(units);
+        combined.iter().for_each(|combined| self.script_batches.on_sent(&combined.transaction));
+        self.clocks.is_trying =
+            has_several_clocks || (self.script_batches.is_running && self.clocks.most_exact() > 1);
+        combined
+    }
+
+    fn choose_units<'a>(
+        &'a self,
+        may_batch_scripts: bool,
+        most_exact: usize,
+        node: &'a dyn NodeInfo,
+    ) -> Combination<'a> {
+        let clocks = (most_exact, self.clocks.has_timed_scripts());
+        let mut combination =
+            Combination::new(self.window.units(), !self.watches.is_empty(), may_batch_scripts, clocks, node);
         for entry in self.sociable(node) {
             // No blocked reader could get an entry that its own transaction trims.
             let hides_entries = entry.plan().is_some_and(|plan| combination.could_lose_entries_to(plan))
@@ -361,14 +381,12 @@ impl Pipeline {
                 break;
             }
         }
-        let (units, combined) = (combination.units(), combination.finish());
-        self.window.on_sent(units);
-        combined.iter().for_each(|combined| self.script_batches.on_sent(&combined.transaction));
-        combined
+        combination
     }
 
     pub fn complete(&mut self, answer: &Result<Answer, Error>, output: &mut Buffer) {
         let entries = std::mem::take(&mut self.running);
+        self.clocks.on_ended(answer.is_err());
         if let Some(blocked) = &mut self.blocked {
             if let Some(answer) = blocked.on_answer(answer) {
                 let further = std::mem::take(&mut blocked.further_answers).into_iter().map(Ok);
@@ -409,6 +427,7 @@ impl Pipeline {
                     failed => self.queue[failed - 1].is_last = true,
                 }
             }
+            Ok(answer) if self.clocks.on_merged_scripts_failed(answer) => {}
             _ => self.retry_singly(entries, answer.is_err()),
         }
     }

@@ -3,15 +3,15 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use skein_data::script::{Cause, Eval};
-use skein_data::{Answer, Level, Map, Op, Rejection, ShardId, Transaction, Warm};
+use skein_data::script::Eval;
+use skein_data::{Answer, Level, Map, Op, ShardId, Transaction, Warm};
 
 use super::pace::Pace;
 use super::{Request, RequestId};
 use crate::NodeInfo;
 use crate::error::Error;
 use crate::limits::{AMPLE_BUDGET_BYTES, MAX_SCRIPT_STEPS, STEPS_PER_US};
-use crate::script::{Execution, Legacy, Next, ScriptHost};
+use crate::script::{Execution, Legacy, Next, ScriptHost, is_decline};
 
 const LARGE_RESULT_BYTES: usize = 32 << 10;
 
@@ -126,7 +126,7 @@ impl Scripts {
         &mut self,
         id: RequestId,
         mut program: Transaction,
-        visible_shard: Option<ShardId>,
+        (visible_shard, most_exact_clocks): (Option<ShardId>, usize),
         node: &dyn NodeInfo,
     ) {
         // It may have risen since the scripts were queued.
@@ -138,7 +138,7 @@ impl Scripts {
         }
         let mut execution = Execution::new(program, node);
         execution.doubts_level = !is_known && level < Level::NEWEST;
-        execution.visible_shard = visible_shard;
+        (execution.visible_shard, execution.most_exact_clocks) = (visible_shard, most_exact_clocks);
         (execution.expects_declines, execution.expects_rivals) = (self.expects_declines, self.rivals_for > 0);
         if is_merged(&execution) {
             execution.inherit(std::mem::take(&mut self.legacy));
@@ -310,13 +310,4 @@ impl Scripts {
 /// Whether it has several units of a pipeline.
 fn is_merged(execution: &Execution) -> bool {
     execution.program().is_batch() || execution.program().scripts().next().is_some_and(|eval| eval.is_merged)
-}
-
-fn is_decline(answer: &Answer) -> bool {
-    match answer {
-        Answer::ScriptFailed(failure) => {
-            matches!(failure.cause, Cause::Rejected(Rejection::Declined { .. }) | Cause::Declined(_))
-        }
-        _ => matches!(answer, Answer::Rejected(Rejection::Declined { .. })),
-    }
 }

@@ -4,9 +4,11 @@ use skein_commands::{ClientRow, RequestId, SlowScript};
 use skein_data::Answer;
 use skein_protocol::{Refusal, Ticket};
 
+use super::joining::NO_CLIENT;
 use super::{ClientId, Clients, Pending};
 use crate::connection::QUIET_BYTES;
 use crate::host::Host;
+pub use crate::host::Reply;
 
 /// An answer up to this size is encoded when it arrives. Larger ones wait for their connection's share of a turn.
 const SMALL_ANSWER_BYTES: usize = 1 << 10;
@@ -15,9 +17,6 @@ const SMALL_ANSWER_BYTES: usize = 1 << 10;
 /// then expected to time out too, for `TIMEOUT_MEMORY_US`.
 const TIMEOUT_US: u64 = 200_000;
 const TIMEOUT_MEMORY_US: u64 = 2_000_000;
-
-/// What a replica says to a request.
-pub type Reply = Result<Answer, Refusal>;
 
 /// How a session's request has ended.
 pub enum Completion {
@@ -38,6 +37,12 @@ impl<H: Host> Clients<H> {
     /// Ends any request that has a ticket.
     pub fn finish(&mut self, ticket: Ticket, completion: Completion, now_us: u64) {
         let pending = self.tickets.remove(ticket as usize);
+        let completion = match completion {
+            Completion::Reply(reply) if pending.client == NO_CLIENT => {
+                return self.joint.on_reply(ticket, reply);
+            }
+            other => other,
+        };
         if matches!(completion, Completion::Reply(Err(Refusal::OutcomeLost)))
             && self.find(pending.client).is_some()
         {

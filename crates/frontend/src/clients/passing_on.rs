@@ -4,7 +4,7 @@ use skein_commands::script::{Attempt, ScriptHost};
 use skein_data::ShardId;
 use skein_protocol::{Prepared, Refusal, Ticket};
 
-use super::{Clients, Pending};
+use super::{Clients, Pending, joining};
 use crate::connection::QUIET_BYTES;
 use crate::host::Host;
 
@@ -12,10 +12,11 @@ use crate::host::Host;
 const PERMIT_US: u64 = 1_000_000;
 
 impl<H: Host> Clients<H> {
-    /// Makes a session's transaction ready for the replica, or refuses it.
+    /// Makes a session's transaction ready for the replica, or refuses it, or leaves it to a joint batch.
     pub(super) fn prepare(&mut self, ticket: Ticket, attempt: Attempt, now_us: u64) -> Option<Prepared> {
         self.host.observe(ticket, &attempt, now_us);
         let Attempt { transaction, program, script_run, lapse_us } = attempt;
+        let turn = script_run.as_ref().and_then(|run| run.turn.clone());
         self.tickets[ticket as usize].time_lapse_us = lapse_us;
         let mut request = Prepared::new(transaction, self.host.node().slot_map());
         program.into_iter().for_each(|program| request.attach_program(program));
@@ -27,7 +28,8 @@ impl<H: Host> Clients<H> {
             self.reply(ticket, Err(Refusal::Late), now_us);
             return None;
         }
-        Some(request)
+        let has_joined = turn.is_some_and(|turn| joining::join(self, ticket, &request, *turn));
+        (!has_joined).then_some(request)
     }
 
     /// Marks a request as sparse if it is a quiet client's only one, as impatient if clients have been timing out, and as witnessed.

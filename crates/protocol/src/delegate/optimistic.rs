@@ -4,7 +4,7 @@
 //! fails too, or a leader finds a key being written, the read goes through the log. There it has a place in the order, and cannot starve.
 //! So do the next reads of that key, for a time that doubles while it goes on being found so.
 
-use skein_data::{Key, Level, Map, ShardId};
+use skein_data::{Key, Level, Map, Precision, ShardId};
 use skein_multicast::shows_only_records;
 use smallvec::SmallVec;
 
@@ -15,6 +15,9 @@ use crate::{Mark, TxnId, Watermark};
 /// The longest that a key's reads go straight to the log, in multiples of the shortest.
 const LONGEST_PAUSE: u64 = 64;
 const MAX_BUSY_KEYS: usize = 256;
+
+/// A read with `PTTL`s of several shards gets this many times as many attempts, for a tick of any of them fails one.
+const EXACT_CLOCKS_FACTOR: u8 = 8;
 
 /// The keys that leaders have lately found being written. Each has the end of its pause, and the length.
 #[derive(Clone, Debug, Default)]
@@ -86,10 +89,21 @@ impl Job {
     pub(super) fn may_be_optimistic(&self, cx: &Context) -> bool {
         !self.writes
             && self.parts.len() > 1
-            && self.failed_optimistic < cx.settings.limits.optimistic_attempts
             && self.turn.is_none()
             && cx.settings.level >= Level::DATABASES
-            && self.parts.iter().all(|(_, part)| shows_only_records(part))
+            && self.failed_optimistic < self.most_optimistic_attempts(cx)
+            && self.shows_only_records()
+    }
+
+    /// The `PTTL`s of just one shard are sure to pass in the log, where that shard is the reference.
+    fn shows_only_records(&self) -> bool {
+        let precision = if self.has_several_exact_clocks() { Precision::Millis } else { Precision::Seconds };
+        self.parts.iter().all(|(_, part)| shows_only_records(part, precision))
+    }
+
+    fn most_optimistic_attempts(&self, cx: &Context) -> u8 {
+        let factor = if self.has_several_exact_clocks() { EXACT_CLOCKS_FACTOR } else { 1 };
+        factor * cx.settings.limits.optimistic_attempts
     }
 }
 
@@ -97,16 +111,17 @@ impl Delegate {
     /// The leader of `shard` has failed an optimistic attempt.
     pub fn on_changed(&mut self, id: TxnId, shard: ShardId, being_written: Option<u32>, cx: &mut Context) {
         let Some(Attempt { job, sent_us, .. }) = self.attempt_mut(id, cx) else { return };
+        let most_attempts = job.most_optimistic_attempts(cx);
         let Some(optimistic) = &mut job.optimistic else { return };
         let part = job.parts.iter().find(|(other, _)| *other == shard).map(|(_, part)| part);
         let busy = being_written.and_then(|at| Some(part?.steps.get(at as usize)?.key.clone()));
         if busy.is_some() {
-            job.failed_optimistic = cx.settings.limits.optimistic_attempts;
+            job.failed_optimistic = most_attempts;
         } else if !optimistic.has_failed {
             job.failed_optimistic += 1;
         }
         optimistic.has_failed = true;
-        let is_last = job.failed_optimistic >= cx.settings.limits.optimistic_attempts;
+        let is_last = job.failed_optimistic >= most_attempts;
         if is_last || optimistic.is_over_after(shard) {
             cx.mark(if is_last { Mark::ReadFellBack } else { Mark::ReadRepeated });
             // On slow links the log needs all the time that a request has.

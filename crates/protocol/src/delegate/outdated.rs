@@ -1,8 +1,8 @@
-//! Blocks whose own lifetimes would make every attempt [outdated](crate::Notice::Outdated).
+//! Requests whose lifetimes would make every attempt [outdated](crate::Notice::Outdated).
 
 use std::sync::Arc;
 
-use skein_data::{Part, Step, Transaction};
+use skein_data::{Part, Precision, Step, Transaction};
 
 use super::quotas::Footprint;
 use super::{Delegate, Job, Requester};
@@ -18,11 +18,27 @@ const HOPELESS_ATTEMPTS: u8 = 6;
 /// `TTL` rounds, so that of whole seconds outlasts this.
 const HALF_SECOND_MS: u64 = 500;
 
+/// If a tick has outdated this many attempts with `PTTL`s of several shards, the links are too slow. Their pipeline then goes shard by shard.
+const MAX_MISSED_TICKS: u8 = 16;
+
+impl Job {
+    pub(super) fn has_several_exact_clocks(&self) -> bool {
+        self.parts.iter().filter(|(_, part)| part.shows_time() == Some(Precision::Millis)).nth(1).is_some()
+    }
+}
+
 impl Delegate {
     /// Prepares a request for another attempt, after an outdated one that took `took_us`.
     #[cold]
     pub(super) fn revise_outdated(&mut self, job: &mut Job, took_us: u64, cx: &mut Context) {
         job.quickest_us = job.quickest_us.min(took_us.try_into().unwrap_or(u32::MAX));
+        if job.has_several_exact_clocks() {
+            job.outdated_attempts = job.outdated_attempts.saturating_add(1);
+            if job.outdated_attempts >= MAX_MISSED_TICKS {
+                job.deadline_us = job.arrived_us;
+            }
+            return;
+        }
         // A pipeline keeps such units apart.
         if job.parts[0].1.is_batch() {
             return;

@@ -7,6 +7,7 @@
 //!   refresh their parts, each member is still one whole run of its scripts.
 //! - It must also use the same keys in the same way, since the locks and a pipeline's spans rest on those.
 //! - Nothing is voted on or delivered before the new steps have committed. Until then a successor may have the old ones.
+//! - A share that reads lifetimes is run only once its [date](super::dating) is chosen, and counts from that. The date follows its steps in the log.
 //!
 //! The keys stay locked for that round of replication and for the votes. So this pays only for a batch with many members.
 
@@ -14,52 +15,95 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skein_data::script::has_read_time;
-use skein_data::{Part, ShardId, Step, View};
+use skein_data::{Part, Precision, ShardId, ShardTime, Step, View};
 
 use super::flow::LOGGING_FACTOR;
 use super::scripts::{NoRerun, Rerunning};
 use super::{Entry, Env, Open, Scheduler, Stage};
-use crate::{Mark, PreparedPart, TxnId};
+use crate::{Index, Mark, PreparedPart, TxnId};
 
 /// Whether the scripts that have come with a part of `shard` are its share. A decider is not listed among its other parts.
 pub(super) fn is_share(part: &PreparedPart, shard: ShardId) -> bool {
     part.is_batch() && part.others.iter().flat_map(|others| &others.parts).any(|(other, _)| *other == shard)
 }
 
+/// A share's part with the steps of a new run, if those differ and fit.
+pub(super) type Fresh = Option<Arc<PreparedPart>>;
+
+fn reads_lifetimes(part: &PreparedPart) -> bool {
+    part.shows_time() >= Some(Precision::Seconds)
+}
+
 /// Takes the turn of a batch that has come with a share.
 pub(super) fn refresh(scheduler: &mut Scheduler, id: TxnId, store: &impl View, env: &mut Env) {
-    if scheduler.throttle.holds(id) {
-        return;
+    if reads_lifetimes(&scheduler.open[&id].part) {
+        return scheduler.leave_to_vote(id);
     }
-    let Open { part, stage, .. } = &scheduler.open[&id];
-    let (old, program) = (part.clone(), stage.script().cloned().expect("a share has scripts"));
-    let others = old.others.as_ref().expect("a share comes with its steps on other shards");
-    let time = scheduler.present_window(id, env.cx).time();
-    let mut new = match scheduler.runner().rerun(&program, Rerunning::Last(time, &others.records), store, env)
+    let now_ms = scheduler.present_window(id, env.cx).now_ms;
+    let Some(fresh) = run_share(scheduler, id, now_ms, store, env) else { return };
+    scheduler.leave_to_vote(id);
+    let Some(fresh) = fresh else { return };
+    let index = amend(scheduler, id, fresh, env);
+    env.group.hurry();
+    scheduler.alarms.wake_on_commit(index, id);
+    scheduler.open[&id].stage = Stage::Refreshed(index);
+}
+
+/// Runs a share that has waited for its date, if the transaction has one. `None` if that is throttled.
+pub(super) fn run_at_date(
+    scheduler: &mut Scheduler,
+    id: TxnId,
+    date_ms: u64,
+    store: &impl View,
+    env: &mut Env,
+) -> Option<Fresh> {
+    let part = &scheduler.open[&id].part;
+    let has_waited = part.program().is_some() && is_share(part, env.cx.me.shard) && reads_lifetimes(part);
+    if has_waited { run_share(scheduler, id, date_ms, store, env) } else { Some(None) }
+}
+
+fn run_share(
+    scheduler: &mut Scheduler,
+    id: TxnId,
+    now_ms: u64,
+    store: &impl View,
+    env: &mut Env,
+) -> Option<Fresh> {
+    if scheduler.throttle.holds(id) {
+        return None;
+    }
+    let Open { part, proposed, .. } = &scheduler.open[&id];
+    let (old, time) = (part.clone(), ShardTime { now_ms, ..proposed.window.time() });
+    let (program, others) =
+        old.program().zip(old.others.as_ref()).expect("a share has scripts, and their steps on other shards");
+    let mut new = match scheduler.runner().rerun(program, Rerunning::Last(time, &others.records), store, env)
     {
         Ok(parts) => parts,
-        Err(NoRerun::Throttled) => return scheduler.throttle.defer(id, None, false, env.cx),
-        Err(NoRerun::Impossible) => return scheduler.leave_to_vote(id),
+        Err(NoRerun::Throttled) => {
+            scheduler.throttle.defer(id, None, false, env.cx);
+            return None;
+        }
+        Err(NoRerun::Impossible) => return Some(None),
     };
     let own = new.iter().position(|(shard, _)| *shard == env.cx.me.shard).map(|at| new.remove(at).1.steps);
     let before = Vec::from_iter(others.parts.iter().map(|(shard, packed)| (*shard, packed.unpack())));
     let steps = refreshed(&old.steps, &own.unwrap_or_default(), [&before, &new]);
     let fresh =
         (steps != old.steps).then(|| Arc::new(old.with_steps_of(Part { steps, token: None, ..**old })));
-    let fresh = fresh.filter(|fresh| {
+    Some(fresh.filter(|fresh| {
         scheduler.keys_to_take(id, fresh, env.cx).is_some_and(|keys| keys.is_empty())
             && !env.group.is_log_full(env.cx)
-    });
-    scheduler.leave_to_vote(id);
-    let Some(fresh) = fresh else { return };
+    }))
+}
+
+/// Logs the new steps. No vote may go out before the returned index has committed.
+pub(super) fn amend(scheduler: &mut Scheduler, id: TxnId, fresh: Arc<PreparedPart>, env: &mut Env) -> Index {
     env.cx.mark(Mark::ScriptAmended);
     let packed = fresh.packed_whole();
     scheduler.throttle.charge(LOGGING_FACTOR * packed.len() as u64, env.cx);
-    let index = env.log(Entry::Amend(id, packed.clone()));
-    env.group.hurry();
-    scheduler.alarms.wake_on_commit(index, id);
     let open = &mut scheduler.open[&id];
-    (open.part, open.proposed.part, open.stage) = (fresh, packed, Stage::Refreshed(index));
+    (open.part, open.proposed.part) = (fresh, packed.clone());
+    env.log(Entry::Amend(id, packed))
 }
 
 /// The `old` steps of a part, with the `new` ones of each member that fits. `others` are the share's parts for other shards, before and now.

@@ -8,7 +8,7 @@ use skein_commands::script::{Attempt, ScriptHost};
 use skein_commands::{NodeInfo, SlowScript, Survey};
 use skein_data::Walk;
 use skein_disk::Prefetcher;
-use skein_frontend::{Accepted, Clients, Completion, Host, Permit, Settings, WaitChange};
+use skein_frontend::{Accepted, Clients, Completion, Host, Permit, Reply, Settings, WaitChange};
 use skein_protocol::{Command, Ticket};
 
 use super::frontends::{Frontends, split_ticket, ticket};
@@ -73,6 +73,15 @@ impl Host for FrontendHost {
     fn observe(&mut self, _: Ticket, attempt: &Attempt, now_us: u64) {
         let (samples, slots) = (&self.sessions.stats.key_samples, self.sessions.slot_map());
         samples.note(&mut self.sampler, &attempt.transaction, slots, now_us);
+    }
+
+    fn ticket_in_node(&self, request: Ticket) -> Ticket {
+        ticket(self.number, request)
+    }
+
+    fn pass_to_other_frontends(&mut self, mut replies: Vec<(Ticket, Reply)>) -> Vec<(Ticket, Reply)> {
+        self.frontends.answer(replies.extract_if(.., |(it, _)| split_ticket(*it).0 != self.number).collect());
+        replies.into_iter().map(|(it, reply)| (split_ticket(it).1, reply)).collect()
     }
 
     fn run_slow(&mut self, request: Ticket, script: Box<SlowScript>) {

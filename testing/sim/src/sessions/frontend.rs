@@ -224,6 +224,10 @@ impl ScriptHost for Node {
     fn monotonic_us(&self) -> u64 {
         self.now.monotonic_us
     }
+
+    fn round_trip_us(&self) -> u64 {
+        self.status.round_trip_us
+    }
 }
 
 impl NodeInfo for Node {
