@@ -154,6 +154,12 @@ A shard with a disk under 1 GiB refuses any transaction that needs over a sixtee
 - Of two operators who add shards at once, one gets an error. A removed shard's number is never used again.
 - A slot with TTLs that takes over 5 s to copy is copied twice. Its pause and its TTLs grow by 2 ms for each second of a copy.
 
+### Copying a replica
+
+- The sender keeps the log that follows a copy in a file without a name, which `du` does not show. It takes at most a quarter of the free space, and at most the larger of 1 GiB and the store's size. Beyond that, or if the sender restarts after the copy, the changed tables are copied again.
+- Under writes, a copy may also go at ten times the store's intake, if that is more than 60 MB/s. A broken transfer resumes with the same peer, for up to an eighth of the time that it has taken.
+- The files `store/filter-a*` are copies of Bloom filters, which speed up a start. They take up to a quarter of `memory`, and go when the disk is short.
+
 ### Forced recoveries
 
 - A forced shard takes its slots from what the other shards know of moves. If nobody remembers where a removed shard's slots went, the first remaining shard gets them, empty.

@@ -21,12 +21,14 @@ Status: a record. [The changelog](../CHANGELOG.md) keeps each release's upgrade 
 - Over 100 shards on one machine take 30% less CPU at a light load. A paused leader among them is replaced 45 ms later.
 - A cluster that keeps its machine busy [batches more](pacing-by-load.md), for a sixth less CPU and 3 ms more at the median. Nodes no longer pause once a minute. Busy ones use [huge pages](huge-pages.md), and about 250 MB more.
 - Replicas [apply](cheaper-appliers.md) transactions that only test, set and add with a third less CPU, except while the feed or a backup follows.
+- A replica is rebuilt by one copy, however long that takes, and a full store starts sooner.
 - A store of many small rows reads far less for a lookup or a `SCAN`, keeps to its `memory`, and resumes its scrub after a restart. Tables grow by about 1%.
 - `skein bench --history` and `--cache` measure [a full store](../docs/benchmark.md#a-full-store). Nodes export their stores' read calls, keys and runs.
 - `skein bench --waits` writes how long each phase of each booking took, and `--rest` pauses between the loading and the sale.
 
 ### Fixed
 
+- A write without a token could overwrite a later one after a failover, if a block in the same pipeline [had a token](bugs/token-of-one-block-excuses-its-pipeline.md).
 - `add-shard --count` could overwrite another operator's addition, removal or eviction, and so make two shards of one number. During the upgrade it needs one leader that runs this release.
 - A write without a token could overwrite a much later one after an outage, if another of its shards had a fast clock. It could also land late after a pause of its whole shard.
 - The feed and `restore --until` could put a key's creation before a script whose `KEYS` had not found it.
