@@ -134,6 +134,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [A preempted event loop could show a key after its end](preempted-turn-serves-at-an-old-time.md)
 - [Fields that ended close together were seen for up to 100 ms more](crowded-fields-end-late.md)
 - [A reader of 0.3.0 took the writes of database 1 for those of database 0](old-reader-mixes-the-databases.md)
 - [A `FLUSHALL` during the upgrade to level 4 could spare databases 1 to 15](flushall-across-finalize.md)

@@ -142,7 +142,8 @@ impl Admission {
         }
     }
 
-    /// Passes one turn's requests to `take`.
+    /// Passes one turn's requests to `take`. One that was queued after `now_us` waits for the next turn, since at this turn's time it could
+    /// find a key alive that had ended before it was sent.
     pub(crate) fn take(
         &mut self,
         now_us: u64,
@@ -154,7 +155,8 @@ impl Admission {
         while taken < self.turn_requests && *bytes >= floor_bytes && skipped < turns.len() {
             let id = turns.pop_front().expect("some queue has not been skipped");
             let queue = by_shard.get_mut(&id).expect("only a queue has turns");
-            if queue.may_move(&is_saturated) {
+            let has_arrived = queue.waiting.front().is_some_and(|&(.., arrived_us)| arrived_us <= now_us);
+            if has_arrived && queue.may_move(&is_saturated) {
                 let (ticket, request) = queue.pop(bytes, now_us);
                 (taken, skipped) = (taken + 1, 0);
                 take(ticket, request);

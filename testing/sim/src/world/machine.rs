@@ -116,6 +116,8 @@ pub(crate) struct Process {
     pub(super) admission: Rc<RefCell<Admission>>,
     /// Some have been queued since its last turn began.
     pub(super) has_new_requests: bool,
+    /// The clocks as its next turn has read them, if that has been [preempted](World::preempt).
+    pub(super) preempted: Option<Now>,
     pub(super) impatient_until_us: u64,
     pub(super) hot_keys: skein_commands::script::HotKeys,
     /// All else that does.
@@ -241,6 +243,7 @@ impl World {
             replica: Rc::new(RefCell::new(replica)),
             store: store.unwrap_or_default(),
             admission: Rc::new(admission.into()),
+            preempted: None,
             has_new_requests: false,
             impatient_until_us: 0,
             hot_keys,
@@ -357,6 +360,12 @@ impl World {
     /// Holds up the node's event loop alone, as one long turn does.
     pub fn keep_busy(&mut self, node: NodeId, for_us: u64) {
         self.machine_mut(node).busy_until_us = self.now_us + for_us;
+    }
+
+    /// The same, in a turn that has just gathered its input and read its clocks.
+    pub fn preempt(&mut self, node: NodeId, for_us: u64) {
+        self.process(node).preempted = Some(self.clocks(node));
+        self.keep_busy(node, for_us);
     }
 
     /// Keeps one of the node's devices from finishing anything for a while.

@@ -192,8 +192,10 @@ impl World {
             }
             None => self.conditions.lateness_us,
         };
-        let (now, cpu, mut work) = (self.clocks(node), self.conditions.cpu, Work::default());
-        for _ in 0..self.process(node).inputs.len() {
+        let preempted = self.process(node).preempted.take();
+        let (now, cpu, mut work) =
+            (preempted.unwrap_or(self.clocks(node)), self.conditions.cpu, Work::default());
+        for _ in 0..if preempted.is_some() { 0 } else { self.process(node).inputs.len() } {
             match self.process(node).inputs.pop_front().expect("the inputs were just counted") {
                 Input::Message(from, message) if !work.try_receive(from, &message, cpu.turn_bytes) => {
                     self.process(node).inputs.push_back(Input::Message(from, message))

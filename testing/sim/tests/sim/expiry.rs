@@ -1,6 +1,7 @@
 //! Expired keys do not pile up, however fast they are written.
 
 use skein_data::{Deadline, ExpiryOp, Key, Step, Transaction};
+use skein_sim::sessions::Sessions;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
@@ -72,4 +73,19 @@ fn due_keys_in_doubt_hold_up_neither_writers_nor_expiry() -> TestResult {
     cluster.run(1_000_000)?;
     let left = cluster.world.stored_deadlines(node("s0a")?);
     ensure(left == 40, left)
+}
+
+/// The frontend goes on while the event loop has lost its core, and queues a request that was sent after the key's end.
+#[test]
+fn a_turn_that_is_preempted_does_not_serve_a_later_request_at_its_own_time() -> TestResult {
+    let (mut cluster, mut sessions) = (TestCluster::new(settings(1))?, Sessions::default());
+    let client = sessions.connect(&cluster.world, node("s0a")?);
+    sessions.send(client, "SET hold ann PX 50\r\n");
+    sessions.run(&mut cluster.world, 40 * DELAY_US)?;
+    cluster.world.preempt(node("s0a")?, 30 * DELAY_US);
+    sessions.run(&mut cluster.world, 22 * DELAY_US)?;
+    sessions.send(client, "GET hold\r\n");
+    sessions.run(&mut cluster.world, 100 * DELAY_US)?;
+    let replies = sessions.replies(client);
+    ensure(replies.iter().map(|reply| &reply.text).eq(["+OK", "$-1"]), replies)
 }
