@@ -43,8 +43,9 @@ A read that finds a field gone shows that the time has passed its deadline. So i
 - **A read without the log** is answered once an entry with that time has committed. Reads share that entry, so there is at most one for each millisecond in which a field ends.
 - **An optimistic read of several shards** fails if the field has ended after its watermark.
 - **A script** is answered from a fetched hash only for the fields that the fetch had asked for.
+- **A loan** must not leave the name of a field open in such a hash. [That was overlooked at first](bugs/revised-write-meets-a-due-field.md).
 - **A move** needed nothing, since its flip already waits until no lifetime can grow.
-- **`WATCH`** counts the due fields into the version.
+- **`WATCH`** counts the ended fields into the version, removed or not. At first a removal gave a new version, so `EXEC` failed for a field that had ended before the `WATCH`.
 
 A key is now due only at its end, also for `KEYS` and `DBSIZE`. Before, a hash with any due field made their snapshot start again.
 As reads no longer have fields removed, the search for due keys goes on at once when a step has left some.
@@ -71,5 +72,5 @@ An import from Valkey had once failed its test with "stream differs". Nothing wa
 - A block cannot count two crowds on two shards, such as `HLEN` of two hashes in which a field ends every millisecond. It is refused, since no two clocks can be read at once. A pipeline sends such reads apart.
 - A script of several shards that counts such a crowd can be refused too, as the count has changed when it takes effect.
 - A read of all fields waits for a removal if over about 2,000 are due. A write of a due field waits for all that ended before it.
-- A hash with such fields is not lent for reading.
+- A hash with such fields is not lent, so hot sales that write to one on a second shard wait in line there.
 - `COPY`, `RENAME` and `DUMP` take a step for each field with a lifetime, so a few thousand at most.

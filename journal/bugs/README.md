@@ -253,6 +253,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Clients could stop a node or a shard
 
+- [Pipelined scripts that required an ended field stopped their node](foreseen-decline-reads-at-time-zero.md)
 - [Deleting keys with long names can stop a full shard](deletes-stop-a-full-shard.md)
 - [Idle blocked clients used up a leader's memory](blocked-clients-outgrow-the-memory-bound.md)
 - [A damaged `RESTORE` payload with a right checksum might abort a node](damaged-payloads-overflow.md)
@@ -280,6 +281,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A shard stopped, or a replica never healed
 
+- [A hot sale that wrote to an ended field stopped its shard](revised-write-meets-a-due-field.md)
 - [A hash whose due fields cost too much to remove stopped for good](large-removal-of-fields-fails-for-ever.md)
 - [The systemd unit could not start a node](unit-cannot-start-its-node.md)
 - [A rolling update on Kubernetes could stop a shard](rolling-update-ignores-the-budget.md)

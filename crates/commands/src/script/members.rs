@@ -178,7 +178,12 @@ impl<'a> Earlier<'a> {
             let expectation = self.recording(vec![read], |recorder| recorder.finish())?;
             let steps = expectation.iter().chain(writes()).chain([step]).cloned().collect();
             let part = Part { steps, ..Part::default() };
-            let verdict = skein_data::certify(&part, TokenWindow::default(), &source);
+            // Which fields there are depends on the time.
+            let window = TokenWindow {
+                now_ms: self.time(&step.key).map_or(0, |it| it.now_ms),
+                ..TokenWindow::default()
+            };
+            let verdict = skein_data::certify(&part, window, &source);
             matches!(verdict, Verdict::No(Rejection::Declined { .. })).then_some(expectation)
         })
     }

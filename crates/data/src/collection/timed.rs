@@ -119,21 +119,26 @@ impl Executor<'_> {
     /// Removes some due fields of a hash that goes on, and returns their names, and whether more are due.
     pub(crate) fn expire_fields(&mut self, key: &Key, old: &Record) -> Result<(Vec<Blob>, bool)> {
         let names = on_hash(self, key, Some(old), |open| open.remove_due())?;
+        let version = Version { adds: old.version.adds + names.len() as u64, ..old.version };
+        let new = self.stored(key)?.map(|record| Record { version, ..record });
+        let new_ms = new.as_ref().and_then(|record| record.deadline_ms);
+        self.written.insert(key, new);
         // If more are due at the same time, the entry that has just been removed is needed again.
-        let new_ms = self.stored(key)?.and_then(|record| record.deadline_ms);
         self.reschedule(key, None, new_ms);
         Ok((names, new_ms.is_some_and(|new_ms| new_ms <= self.time.now_ms)))
     }
 }
 
-/// The version of a key as it was before the transaction. The end of a field changes that of its hash, even before it is removed.
+/// The version of a key as it was before the transaction. Each field that has ended since the last write counts as an add, whether or not it
+/// has been removed. So its end is a change, and its removal is none.
 #[inline]
 pub(crate) fn version_of(executor: &mut Executor, key: &Key, record: &Record) -> Result<Version> {
     let is_intact = || executor.written.get(key).is_none() && !executor.flushed.contains(key.database);
     if !matches!(record.value, Value::TimedHash(_)) || !is_intact() {
         return Ok(record.version);
     }
-    Ok(Version { adds: on_hash(executor, key, Some(record), |open| open.count_due())?, ..record.version })
+    let due = on_hash(executor, key, Some(record), |open| open.count_due())?;
+    Ok(Version { adds: record.version.adds + due, ..record.version })
 }
 
 /// Notes that a read of fields with deadlines would find the same at these times.

@@ -77,6 +77,8 @@ impl Part {
             |step: &&Step| matches!(step.op, Op::Collection(_)) && step.op.without_values().is_some();
         let has_room = |record: Record| match record.value {
             Value::Stream(stream) if stream.state.counters.last_id.ms == u64::MAX => false,
+            // Another name could be that of a due field, whose write must wait.
+            Value::TimedHash(_) => false,
             value => value.collection().is_none_or(|collection| collection.is_far_from_full()),
         };
         let mut keys = self.steps.iter().filter(is_append).map(|step| &step.key);

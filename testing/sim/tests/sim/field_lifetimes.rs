@@ -224,11 +224,14 @@ fn a_write_finds_an_ended_field_gone_and_its_key_too_if_no_other_is_left() -> Te
 
 #[test]
 fn a_watch_fails_if_a_field_ends_after_it_and_not_if_one_had_ended_before() -> TestResult {
-    for (lifetime_ms, expected) in [(80, "*-1"), (1, "*1 :1")] {
+    // After two seconds the field has been removed too.
+    for (lifetime_ms, wait_ms, expected) in
+        [(80, 80, "*-1"), (80, 2_000, "*-1"), (1, 80, "*1 :1"), (1, 2_000, "*1 :1")]
+    {
         let mut stage = Stage::at(Level::NEWEST)?;
         stage.expect(&format!("HSET {{b}}h stays 1 ; HSETEX {{b}}h PX {lifetime_ms} FIELDS 1 f 1"), ":1")?;
         let connection = stage.send("WATCH {b}h")?;
-        stage.run(80)?;
+        stage.run(wait_ms)?;
         stage.sessions.send(connection, "MULTI\r\nINCR {b}n\r\nEXEC\r\n");
         stage.run(100)?;
         let replies = stage.sessions.replies(connection);
@@ -279,6 +282,51 @@ fn no_removal_costs_more_than_a_transaction_may() -> TestResult {
         stage.expect(&format!("HSETNX {key} {}999 1", "0".repeat(name_bytes)), ":1")?;
     }
     Ok(())
+}
+
+#[test]
+fn pipelined_scripts_are_declined_for_a_field_that_has_ended() -> TestResult {
+    let mut stage = Stage::at(Level::NEWEST)?;
+    for first in (0..4_000).step_by(500) {
+        let sold = String::from_iter((first..first + 500).map(|n| format!(" sold{n} {}", "x".repeat(50))));
+        stage.expect(&format!("HSET {{c}}seats{sold}"), ":500")?;
+    }
+    let sale = |field| {
+        format!(
+            "EVAL \"local n = redis.call('HGET', KEYS[1], 'sold1') local held = redis.call('HEXISTS', KEYS[1], ARGV[1]) \
+            redis.call('REQUIRE', KEYS[1], 'FIELD', ARGV[1], 'EXISTS') redis.call('ADD', KEYS[2], 1) return n\" \
+            2 {{c}}seats {{b}}count {field}"
+        )
+    };
+    let block = "MULTI ; REQUIRE {c}seats FIELD f1 ABSENT ; HSET {c}seats sold2 y ; EXEC";
+    for _ in 0..5 {
+        stage.expect(&format!("HSETEX {{c}}seats PX 1 FIELDS 3 f0 {} f1 1 f2 1", "x".repeat(600)), ":1")?;
+        let reply = stage.ask(&format!(
+            "{block} ; {}",
+            ["f0", "f1", "f2"].repeat(3).into_iter().map(sale).collect::<Vec<_>>().join(" ; ")
+        ))?;
+        ensure(reply.starts_with("-DECLINED"), reply)?;
+    }
+    stage.expect("GET {b}count", "$-1")
+}
+
+/// Their decider draws another seat than their first runs did.
+#[test]
+fn hot_sales_are_whole_though_they_write_to_fields_that_may_have_ended() -> TestResult {
+    let mut stage = Stage::at(Level::NEWEST)?;
+    let sale = "EVAL \"local n = redis.call('INCR', KEYS[1]) redis.call('HSET', KEYS[2], n % 40, n) \
+        redis.call('RPUSH', KEYS[3], n) return n\" 3 {b}train {c}seats {c}outbox";
+    stage.expect("HSET {c}seats stays 1", ":1")?;
+    for round in 0..40 {
+        let seats = String::from_iter((0..10).map(|seat| format!(" {} held", 4 * seat + round % 4)));
+        stage.send(&format!("HSETEX {{c}}seats PX 5 FIELDS 10{seats}"))?;
+        (0..3).try_for_each(|_| stage.send(sale).map(drop))?;
+        stage.run(50)?;
+    }
+    stage.run(4_000)?;
+    let sold = stage.ask("INCRBY {b}train 0")?;
+    ensure(sold[1..].parse::<u32>()? > 40, &sold)?;
+    stage.expect("LLEN {c}outbox", &sold)
 }
 
 fn play(seeds: impl Iterator<Item = u64>) -> TestResult {
