@@ -233,3 +233,5 @@ So only the ratios mean anything.
 | A rate limiter reads `PTTL` | One pipeline of 100 | 206 | 2,967 |
 
 One more run of the third cure began right after the slow script's clients had been refused and had hung up. It stopped at a refusal of its own. After a pause of 2.5 s there was none.
+
+Scripts in line then began to share turns, and the trial was repeated at 2391a718, on a busier machine. Slow and cured, the four pairs gave 1,113 and 2,623; 219 and 2,399; 22 with refusals and 1,591; and 171 and 2,016.

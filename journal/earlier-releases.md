@@ -15,6 +15,7 @@ Status: a record. [The changelog](../CHANGELOG.md) keeps each release's upgrade 
 - `REQUIRE … ELSE name` [names a decline](../docs/commands.md#else-name), and `OUTCOME … WITHREPLY` gives the reply that a token has saved (level 4).
 - A sale on a popular train [stays fast](../docs/scripts.md#making-it-fast) even if it reads its wallet. At level 4 it stays fast even if it writes its seat to another shard or to a shared outbox, takes a fare that depends on the seat, or has a second popular leg. So do `LMOVE` and `BLMOVE` across shards.
 - Blocks with scripts and tokens [share a connection's rounds](../docs/scripts.md#making-it-fast), and so do scripts and other commands (level 4). One connection that pipelines its sales makes about 4,000 a second on 1 ms links, where it made 135.
+- Scripts that [wait in line](../docs/scripts.md#making-it-fast) share turns. If a shard fails during a turn, [all of its scripts wait](../docs/promises.md#5-unavailable-means-delay-or-refusal). On quick links, a pipeline's `PTTL`s of up to four shards share a round (level 4).
 - On databases 1 to 15, a request without a token [waits through an outage](../docs/commands.md#waiting-through-faults), and is not refused.
 - **[Databases 1 to 15](../docs/commands.md#databases),** each on one shard, with `MOVE` and `COPY … DB` (level 4). Backups, exports and the feed keep them. So does `skein import`, which has the new option `--into-db`. The Rust client has `with_database`.
 - Where each node has its own host, a busy leader's followers [carry some of its packets](carriers.md) (level 4). Followers then connect to other shards' followers, and a shard that fails can leave [a few more keys locked](../docs/promises.md#5-unavailable-means-delay-or-refusal).
@@ -29,6 +30,7 @@ Status: a record. [The changelog](../CHANGELOG.md) keeps each release's upgrade 
 ### Fixed
 
 - A write without a token could overwrite a later one after a failover, if a block in the same pipeline [had a token](bugs/token-of-one-block-excuses-its-pipeline.md).
+- A key could be seen for a few milliseconds after its TTL had ended, if its leader's thread [lost its core](bugs/preempted-turn-serves-at-an-old-time.md).
 - `add-shard --count` could overwrite another operator's addition, removal or eviction, and so make two shards of one number. During the upgrade it needs one leader that runs this release.
 - A write without a token could overwrite a much later one after an outage, if another of its shards had a fast clock. It could also land late after a pause of its whole shard.
 - The feed and `restore --until` could put a key's creation before a script whose `KEYS` had not found it.
