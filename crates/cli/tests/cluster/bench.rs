@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -36,6 +37,15 @@ fn runs_on_one_cluster_each_have_fresh_data() {
         assert!(report["booked"].as_u64() > report["declined"].as_u64());
         assert_eq!(report["setup"]["archive_bytes"], 1 << 20);
     }
+}
+
+/// A booking takes over 160 ms here, so more wait at once than there may be files.
+#[test]
+fn stock_clients_that_wait_leave_the_bench_files_to_watch_the_nodes_with() {
+    let cluster = Cluster::start_like(Spec { delay: Some(Duration::from_millis(20)), ..Spec::default() }, 1);
+    let bench = skein(cluster.local.dir(), "bench --rate 1500 --duration 2s --client plain");
+    let mut limited = Command::new("sh");
+    succeeds(limited.args(["-c", r#"ulimit -n 200 && exec "$@""#, "sh", SKEIN]).args(bench.get_args()));
 }
 
 #[test]

@@ -1,15 +1,23 @@
 //! Plain connections, pooled the way an application server pools them.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use futures_util::future::join_all;
+use rustix::process::{Resource, getrlimit};
 use skein_client::{Client, Connection, DEFAULT_RETRY_TIMEOUT, Error};
 use skein_data::ShardId;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use crate::workload::Railway;
+
 /// The most that one driver keeps open to one shard: enough for all of its bookings to take three times the bound.
 const MAX_CONNECTIONS: usize = 1024;
+
+/// The share of the limit on open files that all pools of the process may take. They fill up just when the cluster is slow, and the
+/// monitor, the faults and the settling of tokens must still be able to connect then.
+const POOLED_FILES: f64 = 0.75;
 
 pub(super) struct Pool {
     shards: Vec<ShardPool>,
@@ -28,14 +36,23 @@ pub(super) struct Lease<'a> {
 }
 
 impl Pool {
-    pub fn new(shards: u16) -> Self {
-        let empty = |_| ShardPool { vacancies: Semaphore::new(MAX_CONNECTIONS), idle: RefCell::default() };
-        Self { shards: (0..shards).map(empty).collect() }
+    /// For the driver of `trains`, in a process that drives `all`. The open files are divided as the bookings are.
+    pub fn new(railway: &Railway, trains: Range<usize>, all: Range<usize>) -> Self {
+        let files = POOLED_FILES * getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as f64;
+        let whole = railway.share_of(all);
+        let empty = |shard| {
+            let own = trains.clone().filter(|train| railway.trains_of(shard).contains(train));
+            let share = own.map(|train| railway.trains[train].share).sum::<f64>() / whole;
+            let connections = ((files * share) as usize).clamp(1, MAX_CONNECTIONS);
+            ShardPool { vacancies: Semaphore::new(connections), idle: RefCell::default() }
+        };
+        Self { shards: (0..railway.shards()).map(empty).collect() }
     }
 
     /// Opens connections ahead of need. Those that fail are left for the bookings to try again.
     pub async fn fill(&self, client: &Client, shard: ShardId, connections: usize) {
-        let leases = join_all((0..connections.min(MAX_CONNECTIONS)).map(|_| self.lease(client, shard))).await;
+        let room = self.shards[usize::from(shard)].vacancies.available_permits();
+        let leases = join_all((0..connections.min(room)).map(|_| self.lease(client, shard))).await;
         leases.into_iter().flatten().for_each(Lease::give_back);
     }
 

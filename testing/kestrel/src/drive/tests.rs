@@ -68,8 +68,9 @@ fn run_in_turn(cluster: &FakeCluster, plan: Plan) -> Findings {
     load(&railway, &map, &Vec::from_iter(0..SHARDS), &|_| ()).unwrap();
     let mut record = LocalSet::new().block_on(&runtime().build().unwrap(), async {
         let (client, clock) = (Client::new(map.clone()), Clock::starting_in(Duration::ZERO));
-        let driver =
-            Rc::new(Driver::new(railway.clone(), client, clock, Arc::default(), 0..railway.trains.len()));
+        let trains = 0..railway.trains.len();
+        let pool = Pool::new(&railway, trains.clone(), trains.clone());
+        let driver = Rc::new(Driver::new(railway.clone(), client, pool, clock, Arc::default(), trains));
         driver.read_counters().await;
         join_all(driver.trains.clone().map(|train| driver.book_in_turn(train))).await;
         driver.read_counters().await;
