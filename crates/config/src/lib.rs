@@ -430,6 +430,13 @@ impl Config {
         self.shards[0].nodes.len()
     }
 
+    /// Whether its leaders alone would outnumber this machine's cores. A few never do, so that a small cluster behaves like a real
+    /// deployment on any machine.
+    pub fn has_more_shards_than_cores(&self) -> bool {
+        const FEW_SHARDS: usize = 8;
+        self.shards.len() > std::thread::available_parallelism().map_or(1, usize::from).max(FEW_SHARDS)
+    }
+
     /// How many rolled-back disks a shard survives. The default is the largest minority of its replicas.
     pub fn rollback_tolerance(&self) -> u8 {
         self.rollback_tolerance.unwrap_or((self.replicas() / 2) as u8)

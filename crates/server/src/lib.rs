@@ -18,6 +18,7 @@
 //! | `run` | Startup, listening and shutdown, on the main thread |
 //! | `http` | The operator's port |
 //! | `monitoring`, `event_loop`, `disk_host` | Monitoring; the replica's thread; what the disk threads call |
+//! | `oversubscription` | What changes where shards outnumber cores |
 //! | `frontend`, `settings`, `seals` | Client connections; the replica's timers and limits; where its seal is |
 //! | `net`, `replica_handle` | Sockets and peer links; how other threads reach the replica |
 //! | `worker`, `stats`, `membership`, `folder`, `security` | Polling threads; published counters; who is in the cluster |
@@ -42,6 +43,7 @@ mod membership;
 mod monitoring;
 mod moves_note;
 mod net;
+mod oversubscription;
 mod preference;
 mod release;
 mod replica_handle;
@@ -59,6 +61,7 @@ mod witness_note;
 mod worker;
 
 pub use error::Error;
+pub use oversubscription::adapt_to_oversubscription;
 pub use release::release;
 pub use run::{Spare, join, run};
 pub use seals::Seals;

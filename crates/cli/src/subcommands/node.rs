@@ -104,6 +104,7 @@ fn serve(args: Args, log: &Log) -> anyhow::Result<()> {
         skein_server::join(&args.config, &args.id, &args.join, &security)?;
     }
     let config = Config::load(&args.config)?;
+    skein_server::adapt_to_oversubscription(&config);
     crate::allocator::tend_in_the_background(config.memory.as_u64())?;
     match skein_server::run(
         config,

@@ -105,3 +105,31 @@ fn names_that_lead_only_to_ipv6_work() {
     }
     ["db1.test", "localhost"].into_iter().for_each(|name| serve_by_name(name, "::1", true));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn only_where_shards_outnumber_cores_do_nodes_take_turns_and_connect_ahead_of_a_load() {
+    const SCHED_BATCH: &str = "3";
+    for (shards, is_oversubscribed) in [(2, false), (12, true)] {
+        let spec = Spec { replicas: Some(1), ..Spec::default() };
+        let cluster = Cluster::start_after(spec, shards, |local, scratch| {
+            let first_core = "$(sed -n 's/^Cpus_allowed_list:.\\([0-9]*\\).*/\\1/p' /proc/self/status)";
+            local.with_program(script(&format!("exec taskset -c {first_core} {SKEIN:?} \"$@\""), scratch))
+        });
+        cluster.fault(Fault::Restart, "s0a");
+        cluster.wait_until(ClusterStatus::is_healthy);
+        let process = format!("/proc/{}", cluster.local.pid("s0a").unwrap());
+        let threads = fs::read_dir(format!("{process}/task")).unwrap();
+        let mut stats =
+            threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("stat")).ok());
+        let event_loop = stats.find(|stat| stat.contains("(event-loop)")).unwrap();
+        assert_eq!(event_loop.split(' ').nth(40) == Some(SCHED_BATCH), is_oversubscribed);
+        if is_oversubscribed {
+            assert!(fs::read_to_string(format!("{process}/status")).unwrap().contains("THP_enabled:\t0"));
+            eventually("a link to each shard", || {
+                cluster.metric("s0a", "skein_peer_connections", |_| true) >= 11
+            });
+            assert_eq!(cluster.metric("s0a", "skein_cross_shard_messages_received_total", |_| true), 0);
+        }
+    }
+}

@@ -13,9 +13,6 @@ pub(super) const MAX_NODES: usize = 1000;
 /// A cluster that would need more ports does without those for cluster-mode clients.
 pub(super) const MAX_PORTS: usize = 3000;
 
-/// A cluster of this size has the default I/O threads on any machine, so that it behaves like a real deployment.
-const FEW_SHARDS: usize = 8;
-
 /// The options of a local cluster. What is left out takes its default in a new cluster, and stays as it
 /// was in an existing one.
 #[derive(Clone, Debug, Default)]
@@ -65,8 +62,7 @@ impl Spec {
             let NodeId { shard, replica } = place;
             config.shards[usize::from(shard)].nodes[usize::from(replica)].zone = config.sites.of_place(place);
         }
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        if config.shards.len() > cores.max(FEW_SHARDS) {
+        if config.has_more_shards_than_cores() {
             config.io_threads = 0;
         }
         config.awaits_restore = self.awaits_restore;
