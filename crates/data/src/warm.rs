@@ -26,6 +26,15 @@ impl Warm {
         self.range(std::ptr::from_ref(value).cast(), size_of_val(value));
     }
 
+    /// The same for all of a record whose fields are used in no order.
+    #[inline(always)]
+    pub fn whole<T>(self, value: &T) {
+        let start = std::ptr::from_ref(value).cast::<u8>();
+        for at in (0..size_of::<T>()).step_by(MAX_BYTES) {
+            self.range(start.wrapping_add(at), size_of::<T>() - at);
+        }
+    }
+
     /// Warms the counts of the `Arc` that `value` is in.
     #[inline(always)]
     pub fn counts<T: ?Sized>(self, value: &T) {

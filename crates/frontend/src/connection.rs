@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use skein_commands::{ClientRow, RequestId, Session};
-use skein_data::Answer;
+use skein_data::{Answer, Warm};
 use skein_protocol::Refusal;
 
 use crate::eviction::Activity;
@@ -123,6 +123,19 @@ impl<S: Socket> Client<S> {
             permit: Some(permit),
             is_new: true,
             _counted: counted,
+        }
+    }
+
+    /// Warms all of it, but nothing that it points to.
+    pub fn warm(&self) {
+        Warm::ToWrite.whole(self);
+    }
+
+    /// Warms what its next turn will use, `depth` pointers away from its fields, up to 1.
+    pub fn warm_for_input(&self, depth: usize) {
+        self.read_ahead.warm(depth);
+        if depth == 0 && (self.socket.is_readable() || self.read_ahead.size_bytes() > 0) {
+            self.session.warm_for_input();
         }
     }
 

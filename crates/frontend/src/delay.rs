@@ -53,6 +53,11 @@ impl<T> DelayLine<T> {
         lane.items.pop_front().map(|(_, item)| item)
     }
 
+    /// What [`pop`](Self::pop) would return.
+    pub(crate) fn peek(&self, now_us: u64) -> Option<&T> {
+        self.lanes.iter().find(|lane| lane.due_us() <= now_us)?.items.front().map(|(_, item)| item)
+    }
+
     /// When the next item is due.
     pub fn due_us(&self) -> u64 {
         self.lanes.iter().map(Lane::due_us).min().unwrap_or(u64::MAX)

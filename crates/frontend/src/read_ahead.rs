@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use skein_data::Warm;
+
 /// What a chunk takes beside its bytes. A client may send them one at a time.
 const CHUNK_OVERHEAD_BYTES: usize = 64;
 
@@ -31,6 +33,14 @@ impl ReadAhead {
     pub fn push(&mut self, chunk: Chunk) {
         self.size_bytes += chunk.bytes.len() + CHUNK_OVERHEAD_BYTES;
         self.chunks.push_back(chunk);
+    }
+
+    /// Warms the first chunk or its place, and at a `depth` of 1 its bytes.
+    pub fn warm(&self, depth: usize) {
+        match (depth, self.chunks.front()) {
+            (0, _) => Warm::ToWrite.range(self.chunks.as_slices().0.as_ptr().cast(), size_of::<Chunk>()),
+            (_, first) => first.into_iter().for_each(|chunk| Warm::ToWrite.value(&chunk.bytes[..])),
+        }
     }
 
     pub fn has_due(&self, now_us: u64) -> bool {

@@ -2,6 +2,7 @@
 
 use skein_data::Warm;
 
+use super::entry::Entry;
 use super::{AsyncUnit, Awaited, RequestId, Session};
 use crate::reply::ReplyFormat;
 
@@ -13,6 +14,8 @@ impl Session {
     /// Warms what [`receive`](Self::receive) and the next poll will use.
     pub fn warm_for_input(&self) {
         self.reader.warm(USUAL_INPUT_BYTES);
+        // The place of the next entry, if none waits.
+        Warm::ToWrite.range(self.pipeline.queue.as_slices().0.as_ptr().cast(), size_of::<Entry>());
         self.output.warm(USUAL_OUTPUT_BYTES);
     }
 

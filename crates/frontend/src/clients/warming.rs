@@ -4,10 +4,14 @@ use skein_data::{Answer, Warm};
 use skein_protocol::{Prepared, Term, Ticket};
 
 use super::{Clients, Pending, Reply};
+use crate::connection::Client;
 use crate::host::Host;
 
 /// What this many replies touch fits in the first-level cache.
 const BATCH_REPLIES: usize = 12;
+
+/// The same for connections with input.
+pub(super) const BATCH_CONNECTIONS: usize = 8;
 
 impl<H: Host> Clients<H> {
     /// As [`reply`](Self::reply) for each. With a `term`, they are [unconfirmed](skein_protocol::Effect::ReplyUnconfirmed).
@@ -27,11 +31,14 @@ impl<H: Host> Clients<H> {
         }
     }
 
-    /// Warms the buffers of the connection that is about to be read, and the next connection itself. That goes on during the
-    /// system call.
-    pub(super) fn warm_input(&self, key: usize, next_key: Option<usize>) {
-        next_key.and_then(|key| self.clients.get(key)).into_iter().for_each(|next| Warm::ToWrite.value(next));
-        self.clients.get(key).into_iter().for_each(|client| client.session.warm_for_input());
+    /// Warms the next batch of connections that wait in `queue`.
+    pub(super) fn warm_input(&self, queue: usize) {
+        let keys = self.to_poll[queue].iter().take(BATCH_CONNECTIONS);
+        let clients = keys.filter_map(|&key| self.clients.get(key));
+        clients.clone().for_each(Client::warm);
+        for depth in 0..2 {
+            clients.clone().for_each(|client| client.warm_for_input(depth));
+        }
     }
 
     fn warm(&self, replies: &[(Ticket, Reply)]) {
@@ -47,11 +54,19 @@ impl<H: Host> Clients<H> {
                 pending.transaction.iter().for_each(|request| request.warm(Warm::ToWrite, depth));
                 let key = pending.client.0;
                 match (self.clients.get(key), depth) {
-                    (Some(client), 0) if last_key.replace(key) != Some(key) => Warm::ToWrite.value(client),
+                    (Some(client), 0) if last_key.replace(key) != Some(key) => client.warm(),
                     (Some(client), 1 | 2) => client.session.warm_for_answer(pending.request_id, depth - 1),
                     _ => {}
                 }
             }
         }
+    }
+}
+
+/// Warms the connection whose delayed output is next. That goes on during the system call for the present one.
+pub(super) fn warm_delayed_output<H: Host>(frontend: &Clients<H>, now_us: u64) {
+    if let Some(((key, _), bytes)) = frontend.delayed_output.peek(now_us) {
+        frontend.clients.get(*key).into_iter().for_each(Client::warm);
+        Warm::ToRead.value(&bytes[..]);
     }
 }
