@@ -143,6 +143,8 @@ The `Status:` line under each title says whether the entry still applies.
 - [Pacing by the machine's load](pacing-by-load.md)
 - [The bursts that lose runs of 60 s](bursts.md)
 - [200,000 a second on one machine](full-machines.md)
+- [Stock clients on a full machine](stock-clients-at-full-load.md)
+- [Sixty shards on one machine](sixty-shards-on-one-machine.md)
 - [Huge pages, made ahead of the heap](huge-pages.md)
 - [Reads in two delays, again](two-delay-reads.md)
 - [The fixed cost of a shard](cheap-rounds.md)

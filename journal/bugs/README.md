@@ -554,3 +554,4 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Cancelling a learner left the old server closed to clients](cancelled-learner-leaves-an-earlier-claim.md)
 - [After a reboot, an import takes its own keys for somebody else's](import-takes-its-own-keys-for-others.md)
 - [The checker of durability counts a superseded twin's disk](checker-counts-a-superseded-twin.md)
+- [The benchmark's stock clients took all of its open files](benchmark-runs-out-of-files.md)
