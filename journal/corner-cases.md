@@ -169,6 +169,7 @@ A shard with a disk under 1 GiB refuses any transaction that needs over a sixtee
 ### Settings and logs
 
 - With `one_machine`, leaders do not move off a slow machine, and busy ones send their followers alternate rounds.
+- On one machine, with 9 to 100 shards and more shards than cores, nodes run in Linux's `SCHED_BATCH` and take no huge pages.
 - `skein_sealed` is 1 while a node has a seal. Seals need Linux, and `--seals off` does without.
 - At 1 Gbit/s, the largest transaction holds up its shard for about 0.14 s.
 - Each node traces one request in 64, and `/traces` has the latest.

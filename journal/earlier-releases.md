@@ -19,6 +19,7 @@ Status: a record. [The changelog](../CHANGELOG.md) keeps each release's upgrade 
 - On databases 1 to 15, a request without a token [waits through an outage](../docs/commands.md#waiting-through-faults), and is not refused.
 - **[Databases 1 to 15](../docs/commands.md#databases),** each on one shard, with `MOVE` and `COPY … DB` (level 4). Backups, exports and the feed keep them. So does `skein import`, which has the new option `--into-db`. The Rust client has `with_database`.
 - Where each node has its own host, a busy leader's followers [carry some of its packets](carriers.md) (level 4). Followers then connect to other shards' followers, and a shard that fails can leave [a few more keys locked](../docs/promises.md#5-unavailable-means-delay-or-refusal).
+- On one machine, 9 to 100 shards that outnumber the cores run in Linux's `SCHED_BATCH`, without huge pages. `skein bench` no longer runs out of open files with plain clients.
 - Over 100 shards on one machine take 30% less CPU at a light load. A paused leader among them is replaced 45 ms later.
 - A cluster that keeps its machine busy [batches more](pacing-by-load.md), for a sixth less CPU and 3 ms more at the median. Nodes no longer pause once a minute. Busy ones use [huge pages](huge-pages.md), and about 250 MB more.
 - Replicas [apply](cheaper-appliers.md) transactions that only test, set and add with a third less CPU, except while the feed or a backup follows.
