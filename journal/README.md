@@ -145,6 +145,7 @@ The `Status:` line under each title says whether the entry still applies.
 - [200,000 a second on one machine](full-machines.md)
 - [Stock clients on a full machine](stock-clients-at-full-load.md)
 - [Sixty shards on one machine](sixty-shards-on-one-machine.md)
+- [A sale's first seconds, and 185,000 a second](first-seconds.md)
 - [Huge pages, made ahead of the heap](huge-pages.md)
 - [Reads in two delays, again](two-delay-reads.md)
 - [The fixed cost of a shard](cheap-rounds.md)

@@ -1,6 +1,6 @@
 # 200,000 a second on one machine
 
-Status: current.
+Status: current. [A later entry](first-seconds.md) has 185,000 at 10 × 3.
 
 **Problem.** 160,000 bookings a second held for 60 s in one run of three, at 111 to 118 µs. The aim was 200,000, which seemed to need 95 µs or less.
 

@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
@@ -41,6 +42,14 @@ const SMALL_JOB: usize = 512;
 
 /// Small entries can make large writes. This bounds the memory that they take.
 const DIRTY_BYTES: u64 = 128 << 20;
+
+/// A store with this many rows unsaved takes a checkpoint once it has had no write for this long. A flush takes processor time for each
+/// row, which the next load may not have to spare. A failover is over sooner. See `journal/first-seconds.md`.
+const LULL_ROWS: usize = 50_000;
+const LULL: Duration = Duration::from_millis(200);
+
+/// A lull puts all stores in step. So each takes its next checkpoint at a random size in this range, which ends at a usual one.
+const AFTER_LULL_BYTES: Range<u64> = 8 << 20..32 << 20;
 
 /// While it waits for a repair, the applier looks for a snapshot this often.
 const REPAIR_WAIT_US: u64 = 100_000;
@@ -107,6 +116,9 @@ struct Applier<'a> {
     deferred: VecDeque<Job>,
     /// How many small jobs it has had in a row. It counts no further once the replay has ended.
     small_jobs: usize,
+    /// It asks for a checkpoint once the unsaved writes take more than this, and after that checkpoint more than the second.
+    dirty_bytes: u64,
+    next_dirty_bytes: u64,
 }
 
 pub(super) fn run(
@@ -127,8 +139,10 @@ pub(super) fn run(
         jobs,
         deferred: VecDeque::new(),
         small_jobs: 0,
+        dirty_bytes: DIRTY_BYTES,
+        next_dirty_bytes: DIRTY_BYTES,
     };
-    while let Ok(first) = jobs.recv() {
+    while let Some(first) = applier.wait_for_job() {
         applier.run_job(first);
         while let Some(job) = applier.deferred.pop_front().or_else(|| jobs.try_iter().next()) {
             applier.run_job(job);
@@ -147,13 +161,27 @@ fn warm(deliveries: &[Delivery]) {
 }
 
 impl Applier<'_> {
+    fn wait_for_job(&mut self) -> Option<Job> {
+        if self.writer.dirty_rows() >= LULL_ROWS {
+            match self.jobs.recv_timeout(LULL) {
+                Err(mpsc::RecvTimeoutError::Timeout) => {
+                    let Range { start, end } = AFTER_LULL_BYTES;
+                    self.next_dirty_bytes = start + skein_env::random_u64() % (end - start);
+                    self.store.node.post(Event::CheckpointWanted);
+                }
+                job => return job.ok(),
+            }
+        }
+        self.jobs.recv().ok()
+    }
+
     fn run_job(&mut self, job: Job) {
         match job {
             Job::Apply(index, deliveries, stretch) => {
                 self.records = stretch.as_ref().map(|stretch| stretch.origin);
                 self.has_receipts = stretch.as_ref().is_some_and(|stretch| stretch.has_receipts);
                 self.recorder.begin(stretch.as_deref());
-                let (node, was_dirty) = (&self.store.node, self.writer.dirty_bytes() > DIRTY_BYTES);
+                let (node, was_dirty) = (&self.store.node, self.writer.dirty_bytes() > self.dirty_bytes);
                 node.state().transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
                 let began_us = node.now_us();
                 if self.small_jobs < SMALL_JOBS_AFTER_REPLAY {
@@ -164,13 +192,14 @@ impl Applier<'_> {
                 self.recorder.end(stretch.as_deref());
                 log_if_slow("applying a block", node.now_us() - began_us);
                 // The disk gives up flushed keys at the next checkpoint.
-                if flushed || (!was_dirty && self.writer.dirty_bytes() > DIRTY_BYTES) {
+                if flushed || (!was_dirty && self.writer.dirty_bytes() > self.dirty_bytes) {
                     node.post(Event::CheckpointWanted);
                 }
             }
             Job::Checkpoint(checkpoint) => {
                 self.recorder.write();
                 self.writer.checkpoint(checkpoint);
+                self.dirty_bytes = std::mem::replace(&mut self.next_dirty_bytes, DIRTY_BYTES);
             }
             Job::Install(staged) => _ = self.install(staged),
         }

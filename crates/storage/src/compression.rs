@@ -13,7 +13,7 @@ use std::io::Cursor;
 
 use lz4_flex::block;
 use smallvec::SmallVec;
-use zstd::zstd_safe::{self, CCtx};
+use zstd::zstd_safe::{self, CCtx, CParameter};
 
 /// Bytes stay as they are unless compressing saves one part in this many, for every read pays to undo it.
 const LEAST_SAVING: usize = 16;
@@ -21,8 +21,9 @@ const LEAST_SAVING: usize = 16;
 /// No LZ4 block has this length, since one byte cannot be compressed.
 const ZSTANDARD: usize = 1;
 
-/// Level 1 saves little more, and takes longer; see `journal/smaller-log.md`.
-const ZSTANDARD_LEVEL: i32 = -1;
+/// Level 1 saves little more, and takes longer; see `journal/smaller-log.md`. A shorter match would cost about as much as it saves.
+const ZSTANDARD_PARAMETERS: [CParameter; 3] =
+    [CParameter::CompressionLevel(-1), CParameter::MinMatch(6), CParameter::HashLog(14)];
 
 /// Room to unpack into. A usual block fits on the stack.
 pub(crate) type Buffer = SmallVec<[u8; 2048]>;
@@ -53,9 +54,14 @@ impl TightPacker {
         let mut packed = Cursor::new(Vec::with_capacity(1 + zstd_safe::compress_bound(bytes.len())));
         packed.get_mut().push(ZSTANDARD as u8);
         packed.set_position(1);
-        let context = self.0.get_or_insert_default();
-        let length =
-            context.compress(&mut packed, bytes, ZSTANDARD_LEVEL).expect("there is room for the worst case");
+        let context = self.0.get_or_insert_with(|| {
+            let mut context = CCtx::default();
+            ZSTANDARD_PARAMETERS
+                .into_iter()
+                .for_each(|it| _ = context.set_parameter(it).expect("it is in range"));
+            context
+        });
+        let length = context.compress2(&mut packed, bytes).expect("there is room for the worst case");
         if length >= bytes.len() { [&[0], bytes].concat() } else { packed.into_inner() }
     }
 }

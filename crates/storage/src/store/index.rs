@@ -86,7 +86,9 @@ impl Index {
         self.len -= 1;
     }
 
+    /// Keeps room for as many entries as it had. Far more would only spread the next ones over more cache lines.
     pub fn clear(&mut self) {
+        self.slots.truncate(LEAST_SLOTS.max(2 * self.len).next_power_of_two());
         self.slots.fill(Slot::default());
         self.len = 0;
     }

@@ -131,6 +131,7 @@ pub(crate) fn open(
         store: store.clone(),
         threads: vec![flusher.at(folder)?],
         dirty_bytes: 0,
+        dirty_rows: 0,
         dirty_since: Instant::now(),
     };
     let loader = thread::Builder::new().name("store-memory".into()).spawn({
@@ -146,6 +147,7 @@ pub struct Writer {
     store: Arc<Store>,
     threads: Vec<JoinHandle<()>>,
     dirty_bytes: u64,
+    dirty_rows: usize,
     dirty_since: Instant,
 }
 
@@ -172,6 +174,7 @@ impl Writer {
             }
         }
         self.store.memtable.end_write();
+        self.dirty_rows += writes.len();
         self.store.dirty_bytes.store(self.dirty_bytes, Relaxed);
     }
 
@@ -182,12 +185,18 @@ impl Writer {
             self.dirty_since = Instant::now();
         }
         self.dirty_bytes += self.store.memtable.put_many(run, parts) as u64;
+        self.dirty_rows += run.writes().len();
         self.store.dirty_bytes.store(self.dirty_bytes, Relaxed);
     }
 
     /// The memory taken by the writes since the last checkpoint. Only a checkpoint frees it.
     pub fn dirty_bytes(&self) -> u64 {
         self.dirty_bytes
+    }
+
+    /// How many rows those writes have set or removed.
+    pub fn dirty_rows(&self) -> usize {
+        self.dirty_rows
     }
 
     /// Has a background thread call `prepare` before it saves each checkpoint. Only the first call counts.
@@ -228,7 +237,7 @@ impl Writer {
     }
 
     fn mark_clean(&mut self) {
-        self.dirty_bytes = 0;
+        (self.dirty_bytes, self.dirty_rows) = (0, 0);
         self.store.dirty_bytes.store(0, Relaxed);
     }
 }

@@ -56,6 +56,7 @@ mod late_writes;
 mod listings;
 mod load;
 mod loans;
+mod lulls;
 mod missed_entries;
 mod missed_moves;
 mod moves;
