@@ -51,6 +51,8 @@ pub(super) struct OpenHash<'e, 'a> {
     scale: Scale,
     /// The deadline of its record.
     due_ms: Option<u64>,
+    /// The last result of [`find`](Self::find), and for which name, until the tree changes.
+    found: Option<(Blob, u64, Option<i64>)>,
 }
 
 impl Key {
@@ -77,7 +79,7 @@ pub(super) fn on_hash<'a, T>(
         None => (Collection::new(ValueType::Hash), Scale::default()),
     };
     let hash = OpenCollection { executor, key, header, changed: false };
-    let mut open = OpenHash { hash, scale, due_ms: old_ms };
+    let mut open = OpenHash { hash, scale, due_ms: old_ms, found: None };
     let done = work(&mut open);
     if !open.hash.changed {
         return done;
@@ -104,6 +106,8 @@ pub(crate) fn field_expiry_step(
     let old = executor.get(key)?;
     let step = |open: &mut OpenHash| match open.has_ended(name, !op.only_reads())? {
         true => Ok(-2),
+        // That field keeps the hash alive.
+        false if op.lifetime_ms().is_some() => open.expiry_step(name, op),
         false => open.expiry_step(name, op).and_then(|output| open.check_end().map(|()| output)),
     };
     on_hash(executor, key, old.as_ref(), step).map(Output::Integer)
@@ -159,7 +163,10 @@ impl OpenHash<'_, '_> {
         if let HashOp::Set(..) | HashOp::Delete(_) = op {
             self.set_deadline(name, None)?;
         }
-        self.check_end().map(|()| output)
+        if matches!(op, HashOp::Delete(_)) {
+            self.check_end()?;
+        }
+        Ok(output)
     }
 
     fn now_ms(&self) -> u64 {
@@ -358,12 +365,21 @@ impl OpenHash<'_, '_> {
 
     /// The rank that a field has by its name, or would have, and its time.
     fn find(&mut self, name: &[u8]) -> Result<(u64, Option<i64>)> {
+        if let Some((_, rank, time)) = self.found.as_ref().filter(|(found, ..)| **found == *name) {
+            return Ok((*rank, *time));
+        }
         let (start, mut time) = (by_name(name), None);
-        let rank = self.rank_of(&start)?;
-        self.hash.read_elements(rank..self.hash.header.root.len().min(rank + 1), false, |entry, _| {
-            time = entry.strip_prefix(&start[..]).map(time_in);
-            Ok(())
+        // The search meets the entry at that rank, in its leaf or as the first of a subtree.
+        let rank = self.hash.partition_point(|hash, item| {
+            let is_before = hash.compare_item(item, &start)?.is_lt();
+            if !is_before && item.overflow.is_none() {
+                time = item.inline.strip_prefix(&start[..]).map(time_in);
+            } else if !is_before {
+                time = hash.open_item(item)?.strip_prefix(&start[..]).map(time_in);
+            }
+            Ok(is_before)
         })?;
+        self.found = Some((name.into(), rank, time));
         Ok((rank, time))
     }
 
@@ -398,6 +414,7 @@ impl OpenHash<'_, '_> {
         if old == new {
             return Ok(());
         }
+        self.found = None;
         let named = new.map(|time| (Blob::joined(&by_name(name), &time_bytes(time)), None));
         self.hash.splice(rank..rank + u64::from(old.is_some()), named)?;
         if let Some(old) = old {
