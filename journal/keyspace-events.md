@@ -29,9 +29,14 @@ One message is logged, and the subscriber's node makes both of Redis's from it. 
 
 A transaction that deletes a key and writes it again sends nothing, and pipelined commands can share one. The old name of a `RENAME` gets `del`.
 
+## How soon
+
+A key that nobody touches is announced when the search for due keys finds it, which ran twice a second. On real processes one event came after 383 and 481 ms, and Valkey's after 7 ms. So the search is ten times as frequent while somebody asks for events.
+An alarm for idle leaders was built too, and removed: its mutant survived, as the simulated leader announced within 100 ms without it.
+
 ## Checks
 
-Directed simulations catch two mutants. A third, which let controls announce deletions, had survived. It changed nothing, since a leader's run of a control has no writes. So that check is gone, and two tests hold that a move neither announces nor logs a deletion.
+Directed simulations catch three mutants. Another, which let controls announce deletions, had survived. It changed nothing, since a leader's run of a control has no writes. So that check is gone, and two tests hold that a move neither announces nor logs a deletion.
 
 In [the runs with holds](field-lifetimes.md#checks) no event may be early, made up or repeated, and only a fault may lose one.
 

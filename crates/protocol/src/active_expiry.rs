@@ -20,6 +20,8 @@ use crate::{Effect, Mark};
 const TRANSACTIONS_PER_SEARCH: usize = 32;
 /// The most transactions in flight.
 const MAX_IN_FLIGHT: usize = 64;
+/// Searches are this many times as frequent while somebody waits for keyspace events.
+const HASTE_FOR_EVENTS: u64 = 10;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ActiveExpiry {
@@ -79,7 +81,8 @@ impl ActiveExpiry {
             None => self.found.is_empty() && delegate.reaping() == 0 && delegate.has_room(cx),
         };
         if wants_more && self.searching.is_none() {
-            (self.searching, self.search_us) = (Some(most), cx.now_us + cx.timing.active_expiry_us);
+            let haste = if cx.subscribers.wants_key_events() { HASTE_FOR_EVENTS } else { 1 };
+            (self.searching, self.search_us) = (Some(most), cx.now_us + cx.timing.active_expiry_us / haste);
             let (now_ms, after) = (scheduler.time_ms(cx), self.last.clone());
             cx.emit(Effect::FindDue { after, now_ms, most });
         }

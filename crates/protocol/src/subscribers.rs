@@ -32,6 +32,10 @@ impl Totals {
         self.channels.is_empty() && self.patterns.is_empty()
     }
 
+    pub fn wants_key_events(&self) -> bool {
+        self.key_events > 0
+    }
+
     pub fn compiled_bytes(&self) -> u64 {
         (self.patterns.len() * size_of::<Glob>()) as u64
     }
@@ -40,7 +44,7 @@ impl Totals {
     #[inline]
     pub fn publications(&self, part: &Part, verdicts: &[Verdict], writes: &[Write]) -> Vec<Publication> {
         let mut all = part.publications(verdicts);
-        if self.key_events > 0 {
+        if self.wants_key_events() {
             all.extend(part.key_events(verdicts, writes));
         }
         all

@@ -124,6 +124,19 @@ fn fields_that_end_are_announced_and_so_is_the_hash_that_they_empty() -> TestRes
 }
 
 #[test]
+fn an_idle_shard_announces_an_expiry_within_a_tenth_of_a_second() -> TestResult {
+    let mut stage = Stage::new()?;
+    let subscriber = stage.send("admin", "SUBSCRIBE __keyevent@0__:expired")?;
+    for lifetime_ms in [1_000, 1_130, 1_260, 1_390] {
+        let setter = stage.send("admin", &format!("SET {{b}} 1 PX {lifetime_ms}"))?;
+        let [set_us, heard_us] =
+            [setter, subscriber].map(|it| stage.sessions.replies(it).last().map_or(0, |it| it.at_us));
+        ensure((set_us..set_us + 1_000 * (lifetime_ms + 100)).contains(&heard_us), (set_us, heard_us))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn nothing_is_logged_unless_somebody_asks_for_it() -> TestResult {
     let mut stage = Stage::new()?;
     let subscriber = stage.send("admin", "PSUBSCRIBE *")?;
