@@ -250,6 +250,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Expiry](expiry.md)
 - [Lifetimes for a hash's fields](field-lifetimes.md)
 - [Keyspace events](keyspace-events.md)
+- [HyperLogLogs](hyperloglog.md)
 - [A shard's time without the wall clock](shard-time.md)
 - [A time that agrees with the order](dating.md)
 - [One moment for each answer](one-moment.md)

@@ -37,6 +37,10 @@ pub(crate) enum Error {
     UnsupportedOption(String),
     #[error("WRONGTYPE Operation against a key holding the wrong kind of value")]
     WrongType,
+    #[error("WRONGTYPE Key is not a valid HyperLogLog string value.")]
+    NoHyperLogLog,
+    #[error("INVALIDOBJ Corrupted HLL object detected")]
+    CorruptHyperLogLog,
     #[error("BUSYKEY Target key name already exists.")]
     KeyExists,
     #[error("BUSYGROUP Consumer Group name already exists")]
@@ -265,6 +269,8 @@ impl From<StepError> for Error {
             StepError::WrongType => Self::WrongType,
             StepError::NotAnInteger => Self::NotAnInteger,
             StepError::FieldNotAnInteger => Self::Invalid("hash value is not an integer"),
+            StepError::NoHyperLogLog => Self::NoHyperLogLog,
+            StepError::CorruptHyperLogLog => Self::CorruptHyperLogLog,
             StepError::NotAFloat => Self::Invalid("value is not a valid float"),
             StepError::NotFinite => Self::Invalid("increment would produce NaN or Infinity"),
             StepError::Overflow => Self::Overflow,

@@ -91,7 +91,8 @@ forms!(
     Script,
     Union,
     EachInSeconds,
-    EveryOther
+    EveryOther,
+    RankAndScore
 );
 
 /// The layout of a block that begins with `ONCE`.

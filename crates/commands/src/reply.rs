@@ -40,6 +40,8 @@ pub(crate) enum Shape {
     EachInSeconds,
     /// An array of the first output, the third, and so on.
     EveryOther,
+    /// The first output and the only item of the second, or the null array if the first is `Nil`.
+    RankAndScore,
     /// A whole hash.
     Fields(Columns),
     /// A cursor, and what passes the filter in a collection of this type.
@@ -296,7 +298,10 @@ impl Shape {
             Self::KeyAndPairs if first.items().len() == 2 => {
                 out.array(2).output(&first.items()[0]).nested_pairs(first.items()[1].items())
             }
-            Self::NullableArray | Self::KeyAndPairs => out.null_array(),
+            Self::RankAndScore if let [(_, rank @ Output::Integer(_)), (_, scores)] = outputs => {
+                out.array(2).output(rank).output(scores.items().first().unwrap_or(&Output::Nil))
+            }
+            Self::NullableArray | Self::KeyAndPairs | Self::RankAndScore => out.null_array(),
             Self::Stream(shape) => shape.write(outputs, out),
             Self::Group(shape) => shape.write(outputs, out),
             Self::Counts(names) => write_counts(names, outputs, out),

@@ -55,6 +55,10 @@ pub enum StepError {
     NoSuchGroup,
     /// The stream has a consumer group of that name already.
     GroupExists,
+    /// The string lacks the header of a HyperLogLog. This and the next come only from operations of level 4.
+    NoHyperLogLog,
+    /// It has that, but not the right number of registers.
+    CorruptHyperLogLog,
 }
 
 impl StepError {

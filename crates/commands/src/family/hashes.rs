@@ -1,13 +1,13 @@
 //! Hashes.
 
-use skein_data::{HashOp, ValueType};
+use skein_data::{HashOp, Level, ValueType};
 
 use super::collections::{Planned, one, random};
 use super::scan::ScanOptions;
 use super::strings::pairs;
 use crate::Args;
 use crate::error::Error;
-use crate::plan::{Plan, integer, value};
+use crate::plan::{Plan, integer, is, value};
 use crate::reply::{Columns, Shape};
 
 pub fn hget(plan: &mut Plan, args: Args) -> Planned {
@@ -51,7 +51,18 @@ pub fn hrandfield(plan: &mut Plan, args: Args) -> Planned {
 
 /// `HSCAN key cursor [MATCH pattern] [COUNT count]`
 pub fn hscan(plan: &mut Plan, args: Args) -> Planned {
-    let (cursor, count, shape) = ScanOptions::of_collection(args, ValueType::Hash)?;
+    let (mut others, mut options) = (args[..2].to_vec(), &args[2..]);
+    while let [option, rest @ ..] = options {
+        // Any other option has an argument, which may be that word.
+        let length = if is(option, "NOVALUES") { 0 } else { options.len().min(2) };
+        others.extend(&options[..length]);
+        options = &rest[length.saturating_sub(1)..];
+    }
+    let shown_as = match others.len() < args.len() {
+        true => Error::unless_active(Level::DATABASES, plan.level).map(|()| ValueType::Set)?,
+        false => ValueType::Hash,
+    };
+    let (cursor, count, shape) = ScanOptions::of_collection(&others, shown_as)?;
     one(plan, args, HashOp::Scan { cursor, count }, shape)
 }
 

@@ -17,6 +17,7 @@ pub(crate) mod expiry;
 pub(crate) mod field_expiry;
 pub(crate) mod groups;
 pub(crate) mod hashes;
+pub(crate) mod hyperloglog;
 pub(crate) mod inquiry;
 pub(crate) mod inspect;
 pub(crate) mod keys;

@@ -153,12 +153,26 @@ pub fn zmscore(plan: &mut Plan, args: Args) -> Planned {
     one(plan, args, SortedSetOp::Scores(values(&args[1..])), Shape::First)
 }
 
+/// `key member [WITHSCORE]`
+fn rank(plan: &mut Plan, args: Args, from: End, command: &'static str) -> Planned {
+    plan.push(args[0], SortedSetOp::Rank(value(args[1]), from).into())?;
+    match &args[2..] {
+        [] => Ok(Shape::First),
+        [option] if is(option, "WITHSCORE") => {
+            Error::unless_active(skein_data::Level::DATABASES, plan.level)?;
+            one(plan, args, SortedSetOp::Scores(values(&args[1..2])), Shape::RankAndScore)
+        }
+        [_] => Err(Error::Syntax),
+        _ => Err(Error::Arity(command)),
+    }
+}
+
 pub fn zrank(plan: &mut Plan, args: Args) -> Planned {
-    one(plan, args, SortedSetOp::Rank(value(args[1]), End::First), Shape::First)
+    rank(plan, args, End::First, "zrank")
 }
 
 pub fn zrevrank(plan: &mut Plan, args: Args) -> Planned {
-    one(plan, args, SortedSetOp::Rank(value(args[1]), End::Last), Shape::First)
+    rank(plan, args, End::Last, "zrevrank")
 }
 
 /// `ZSCAN key cursor [MATCH pattern] [COUNT count]`

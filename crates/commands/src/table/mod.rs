@@ -13,8 +13,8 @@ use crate::family::blocking::{self, Forms, WaitParser};
 use crate::family::scripts::{self, Call};
 use crate::family::{
     Context, acl, algebra, bits, channels, cluster, conditions, connection, copy, dump, expiry, field_expiry,
-    groups, hashes, inspect, keys, lists, scan, server, sets, sort, sorted_sets, stream_info, streams,
-    strings,
+    groups, hashes, hyperloglog, inspect, keys, lists, scan, server, sets, sort, sorted_sets, stream_info,
+    streams, strings,
 };
 use crate::plan::{Plan, is};
 use crate::procedure::ProcedureParser;
@@ -275,6 +275,11 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("bitfield", -2, bits::bitfield, "Reads and writes integers inside a string.").writes(First),
             data("bitfield_ro", -2, bits::bitfield_ro, "Reads integers inside a string.").reads(First),
         ]),
+        ("hyperloglog", &[
+            data("pfadd", -2, hyperloglog::pfadd, "Adds elements to a HyperLogLog.").writes(First).since(Level::DATABASES),
+            procedure("pfcount", -2, hyperloglog::pfcount, "Estimates how many elements HyperLogLogs have together.").reads(All).since(Level::DATABASES),
+            procedure("pfmerge", -2, hyperloglog::pfmerge, "Adds HyperLogLogs to the first.").stores(All, 0).since(Level::DATABASES),
+        ]),
         ("hash", &[
             data("hget", 3, hashes::hget, "Returns a field's value.").reads(First),
             data("hmget", -3, hashes::hmget, "Returns several fields' values.").reads(First),
@@ -354,8 +359,8 @@ pub(crate) static GROUPS: &[(&str, &[Command])] = {
             data("zlexcount", 4, sorted_sets::zlexcount, "Counts the members between two names.").reads(First),
             data("zscore", 3, sorted_sets::zscore, "Returns a member's score.").reads(First),
             data("zmscore", -3, sorted_sets::zmscore, "Returns several members' scores.").reads(First),
-            data("zrank", 3, sorted_sets::zrank, "Returns a member's rank from the lowest.").reads(First),
-            data("zrevrank", 3, sorted_sets::zrevrank, "Returns a member's rank from the highest.").reads(First),
+            data("zrank", -3, sorted_sets::zrank, "Returns a member's rank from the lowest.").reads(First),
+            data("zrevrank", -3, sorted_sets::zrevrank, "Returns a member's rank from the highest.").reads(First),
             data("zrange", -4, sorted_sets::zrange, "Returns a range by index, score or name.").reads(First),
             data("zrevrange", -4, sorted_sets::zrevrange, "Returns a range by index, highest first.").reads(First),
             data("zrangebyscore", -4, sorted_sets::zrangebyscore, "Returns a range by score.").reads(First),

@@ -136,6 +136,7 @@ transcripts!(
     scores,
     expiry,
     fields,
+    hyperloglog,
     time,
     all_keys,
     sorting,

@@ -8,6 +8,7 @@ mod databases;
 mod fields;
 mod groups;
 mod lua;
+mod newer;
 mod rights;
 mod scripts;
 mod sort;

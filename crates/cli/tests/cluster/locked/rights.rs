@@ -33,7 +33,7 @@ const COMMANDS: [(Users, &str); 5] = [
         "bitcount bitfield_ro bitpos dbsize dump eval eval_ro evalsha evalsha_ro exec exists expiretime get getbit getrange hexists hexpiretime hpexpiretime hpttl httl \
          hget \
          hgetall hkeys hlen hmget hrandfield hscan hstrlen hvals keys lindex llen lpos lrange memory memory|usage mget object \
-         object|encoding pexpiretime psubscribe pttl punsubscribe randomkey require scan scard script script|exists|a script|kill \
+         object|encoding pexpiretime pfcount psubscribe pttl punsubscribe randomkey require scan scard script script|exists|a script|kill \
          script|load|a sdiff sinter sintercard sismember smembers smismember sort_ro srandmember sscan ssubscribe strlen subscribe \
          substr sunion sunsubscribe touch ttl type unsubscribe unwatch watch xinfo xinfo|consumers xinfo|groups xinfo|stream xlen \
          xpending xrange xread xrevrange zcard zcount zdiff zinter zintercard zlexcount zmscore zrandmember zrange zrangebylex \
@@ -44,7 +44,7 @@ const COMMANDS: [(Users, &str); 5] = [
         "add append bitfield bitop blmove blmpop blpop brpop brpoplpush bzmpop bzpopmax bzpopmin copy decr decrby del expire expireat \
          getdel getex getset hexpire hexpireat hgetdel hgetex hpersist hpexpire hpexpireat hsetex \
          hdel hincrby hincrbyfloat hmset hset hsetnx incr incrby incrbyfloat linsert lmove lmpop lpop lpush lpushx \
-         lrem lset ltrim move mset msetnx once outcome persist pexpire pexpireat psetex publish rename renamenx restore rpop rpoplpush rpush \
+         lrem lset ltrim move mset msetnx once outcome persist pexpire pexpireat pfadd pfmerge psetex publish rename renamenx restore rpop rpoplpush rpush \
          rpushx sadd script|flush sdiffstore set setbit setex setnx setrange sinterstore smove sort spop spublish srem sunionstore \
          unlink xack xadd xautoclaim xclaim xdel xgroup xgroup|create xgroup|createconsumer xgroup|delconsumer xgroup|destroy \
          xgroup|restore xgroup|setid xreadgroup xsetid xtrim zadd zdiffstore zincrby zinterstore zmpop zpopmax zpopmin zrangestore \
