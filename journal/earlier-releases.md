@@ -9,6 +9,7 @@ Status: a record. [The changelog](../CHANGELOG.md) keeps each release's upgrade 
 - `skein heal --balance` [relieves a hot or filling shard](../docs/operations.md#growing-and-shrinking) unattended.
 - Nodes [log admin commands and failed logins](../docs/security.md#the-audit-trail). `skein init` says when `rollback_tolerance = 0` is right.
 - [A hash's fields can expire](../docs/commands.md#expiry) (level 4), and imports keep their deadlines. The feed marks expiries, and [keyspace events](../docs/commands.md#pubsub) announce them.
+- `PFADD`, `PFCOUNT`, `PFMERGE`, `HSCAN … NOVALUES`, and `WITHSCORE` for `ZRANK` and `ZREVRANK` (level 4). The feed shows a change of a HyperLogLog as a `set` of its whole string.
 - [A user can be kept to some keys, channels and databases](../docs/security.md#sharing-a-cluster) (level 4), and `skein status` shows each user's load.
 - **[Three sites](../docs/sites.md):** `skein lead` and `--lead-zones` place leaders, or drain a host's leadership (level 4). Timers follow the distances between zones, and `skein up --sites` rehearses their loss.
 - A read of several shards, such as an `MGET`, [writes nothing to the log](../docs/multicast.md#reads) unless its keys are hot (level 4). It is two to three times as fast.
