@@ -25,6 +25,7 @@ Status: a record. [The changelog](../CHANGELOG.md) keeps each release's upgrade 
 - A cluster that keeps its machine busy [batches more](pacing-by-load.md), for a sixth less CPU and 3 ms more at the median. Nodes no longer pause once a minute. Busy ones use [huge pages](huge-pages.md), and about 250 MB more.
 - Replicas [apply](cheaper-appliers.md) transactions that only test, set and add with a third less CPU, except while the feed or a backup follows.
 - A replica is rebuilt by one copy, however long that takes, and a full store starts sooner.
+- A store saves a burst of writes after 200 ms without a write, where it waited 10 s. So a bulk load is flushed before the next load begins.
 - A store of many small rows reads far less for a lookup or a `SCAN`, keeps to its `memory`, and resumes its scrub after a restart. Tables grow by about 1%.
 - `skein bench --history` and `--cache` measure [a full store](../docs/benchmark.md#a-full-store). Nodes export their stores' read calls, keys and runs.
 - `skein bench --waits` writes how long each phase of each booking took, and `--rest` pauses between the loading and the sale.
