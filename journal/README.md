@@ -293,6 +293,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [The list of promises](promise-list.md)
 - [The check of the promises](promise-check.md), and [the earlier ones](promise-check-earlier.md)
 - [A check of the cures after 0.3.0](checking-the-cures.md), [of the hot sales](checking-the-hot-sales.md), and [of reads, sites and rights](checking-reads-and-sites.md)
+- [A check of 0.4.0](checking-0.4.0.md)
 - [Checks that had been loosened](stricter-checks.md)
 - [Are the checks as strict as in 0.3.0?](review-of-changed-checks.md)
 - [A hostile client](client-check.md)

@@ -78,7 +78,7 @@ Whatever came after d6f2851c, which includes keyspace events and the merged form
 
 ## The check after the last changes
 
-It ran on a release build with all the code of 854128f6, beside CI, while the host took up to half of the machine. **It ended with BROKEN,** and was not repeated. Of twelve rounds with 54,206 requests, nine held, as did both scripts.
+It ran on a release build with all the code of 854128f6, beside CI, while the host took up to half of the machine. **It ended with BROKEN,** and was not repeated. Of twelve rounds with 54,206 requests, nine held, as did both scripts. Both alarms were [later staged](checking-0.4.0.md#the-two-alarms-of-the-last-check).
 
 | Round | What it said | A model's reading of the record |
 | --- | --- | --- |
