@@ -212,6 +212,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Cheaper lookups](lookups.md)
 - [A row cache that takes written rows](warm-row-cache.md)
 - [Memory for the tables of a large store](table-memory.md)
+- [Rebooting and rebuilding a full shard](rebooting-and-rebuilding.md)
 - [What a booking costs below the replica](below-the-replica.md)
 - [Cheaper appliers, which still reach their own verdicts](cheaper-appliers.md)
 - [The log on disk, and sharing a disk](log-on-disk.md)

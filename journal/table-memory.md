@@ -1,6 +1,6 @@
 # Memory for the tables of a large store
 
-Status: current. [Three replicas of 22 GB](#three-replicas-on-machines-of-their-own) meet the aim for reads, and miss those for the waits and the start. The rate is not shown.
+Status: current. [Three replicas of 22 GB](#three-replicas-on-machines-of-their-own) meet the aim for reads, and miss those for the waits and the start. The rate is not shown. [The start and the rebuild have changed since](rebooting-and-rebuilding.md).
 
 **Problem.** With 33 GB of [small rows](a-full-store.md) and the default `memory`, a booking made 10 to 16 read calls in place of one. A shard's highest rate was 35 to 53% of an empty store's, and its first
 commit after a reboot came after 11 to 16 s. There were four causes.
@@ -60,7 +60,7 @@ These are all the runs, and every audit that I read was clean. I did not read th
 - **The ten minutes** had 42 changes of leader, and no control without a merge. The merge took 0.1 to 0.15 of a core, and the rest of a server about 0.65. I did not separate it from the hosts' noise.
 - **The start** took 0.8 to 1.4 s until the replay, and 3.6 s for that. The shared filters were being rebuilt beside it, on the other core.
 - **The rebuild** sends about 145 MB a second from the leader, which took it to 1.2 busy cores. The other follower, on which every commit then waits, lost 0.55 of a core to its host. The two causes were not separated.
-  The log lasted for the copy. **Lending it from disk is still not built,** so a copy that outlasts 32 checkpoints needs a second one, of the tables that have changed.
+  The log lasted for the copy. Lending it from disk was [built later](rebooting-and-rebuilding.md#one-copy). Until then a copy that outlasted 32 checkpoints needed a second one, of the tables that had changed.
 - **60 shards × 3 on one machine** ran only with 17 MB each, with a load average of 160 on 32 cores. Its audit was clean, and its waits say nothing. [The run with 2 TB](two-terabytes.md) takes its place.
 
 ## Each change by itself
