@@ -254,7 +254,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [HyperLogLogs](hyperloglog.md)
 - [A shard's time without the wall clock](shard-time.md)
 - [A time that agrees with the order](dating.md)
-- [One moment for each answer](one-moment.md)
+- [One moment for each answer](one-moment.md), and [`PTTL`s of several shards in one round](between-two-ticks.md)
 - [Commands on all keys](all-keys.md)
 - [Numbered databases](databases.md)
 - [How the client follows a failover](client-failover.md)
@@ -265,7 +265,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Saved replies, and declines with names](saved-replies.md)
 - [Scripts](scripts.md)
 - [Contended scripts: deciders and turns](contended-scripts.md)
-- [Hot sales as applications write them](hot-sales.md), and [batches in line](batches-in-line.md)
+- [Hot sales as applications write them](hot-sales.md), [batches in line](batches-in-line.md), and [scripts of many connections in one turn](joint-batches.md)
 - [Needless refusals: offers, dropped replies and voting last](needless-refusals.md)
 - [Loops over unknown keys](reading-loops.md)
 - [The Lua sandbox](lua-sandbox.md)

@@ -1,6 +1,6 @@
 # Batches in line, and fares that rise
 
-Status: current.
+Status: current, and continued by [joint batches](joint-batches.md) and [`PTTL`s in one round](between-two-ticks.md).
 
 This continues [Hot sales](hot-sales.md) and [Scripts in batches](script-batches.md).
 
