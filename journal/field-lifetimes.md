@@ -67,6 +67,30 @@ A mutant that did not pin a script's deadline had survived, because its test use
 
 An import from Valkey had once failed its test with "stream differs". Nothing was wrong with the data. Valkey's `XINFO STREAM FULL` names an `active-time` for each consumer, which Redis 7.0 and Skein do not keep, and the test compared the words. It failed every time with Valkey, which had been tried once.
 
+## Timings
+
+One shard of three replicas and one Valkey 9.1 with `appendfsync always`, on a tmpfs and four cores of a machine with a load of about 100. Three rounds ran in turn, and Valkey's last was stopped halfway.
+"Before" is a release build with the rule of 100 ms. "After" is 25bb4933 without link-time optimisation. So only large differences mean anything. Rates are for 50 clients.
+
+| Case | Valkey | Before | After |
+| --- | --- | --- | --- |
+| Read another field just after 200,000 have ended | Under 1 ms | 6.2 to 6.7 s | 1 ms |
+| Until those are removed | 2.7 to 3.7 s | 6.2 to 6.7 s | 5.2 to 6.2 s |
+| The same for 1,000, with a subscriber | 75 to 94 ms | 5 to 6 ms, since the read waited for it | 17 to 43 ms |
+| How late `HLEN` counts a field, with one ending each millisecond | 159 to 163 ms | 98 ms | 0 ms |
+| That `HLEN` by one client, a second | 12,200 to 13,800 | 4,900 to 9,000 | 3,100 to 4,500 |
+| `HGET` among 10 deadlines, thousands a second | 54 to 117 | 24 to 87 | 23 to 67 |
+| Among 200,000 | 42 to 108 | 18 to 84 | 6 to 45 |
+| `HEXPIRE` among 10 | 45 to 110 | 15 to 32 | 6 to 26 |
+| Among 200,000 | 40 to 111 | 7 to 19 | 5 to 13 |
+| Fill 200,000 by `HSETEX`, 500 at a time | 0.3 to 0.6 s | 4.8 to 5.4 s | 5.2 to 7.1 s |
+| The event of one key | 5 to 7 ms | 35 to 451 ms | 29 ms |
+| Those of 100,000 | 0.6 to 0.9 s | 0.7 to 2.7 s | 0.9 to 3.2 s |
+
+The first row was the worst gap. Steps on one field have probably become slower, since each now looks its deadline up.
+
+The worst gap that is left is the fill, at over ten times. Its profile is spread over descents of the tree, on all three replicas. Halving their number showed no clear gain in this noise: a single run before it took 8.1 s.
+
 ## Limits
 
 - A block cannot count two crowds on two shards, such as `HLEN` of two hashes in which a field ends every millisecond. It is refused, since no two clocks can be read at once. A pipeline sends such reads apart.
