@@ -1,7 +1,7 @@
 # The main job on 2 TB of real rows
 
 Status: measured. **The target is missed.** Ten minutes at 157,000 a second had a cross-shard p99 of 104 ms, where the bound is 50 and [the best before](full-scale.md) was 425. The audit was clean.
-The null relay had 113 on the same machines. **The run through faults has no result,** by my mistake.
+The null relay had 113 on the same machines. **The run through faults has no result,** by my mistake. [A later attempt](the-target-again.md) held on 96 shards.
 
 ## The questions for many machines
 
