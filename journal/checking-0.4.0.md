@@ -3,7 +3,7 @@
 Status: done.
 
 A model that wrote none of the code extended [the record](promise-check.md), read the late changes, and staged its suspicions on real processes. **It found four bugs in fields' TTLs, of which two stopped nodes, and one in a benchmark's tool.**
-No release had any of them. The four are fixed, and their scripts then held. It had five cores of a machine whose load was 25 to 75, so the runs say nothing about latency.
+No release had any of them. The four are fixed, and their scripts then held. **On the final build, f9c0a53c, all 16 rounds and 20 scripts held,** each at its first run. It had five cores of a machine whose load was 25 to 105, so the runs say nothing about latency.
 
 ## What failed
 
@@ -38,6 +38,7 @@ Reboots undo unsynced writes, and some rounds start on 0.3.0, roll forward, back
 | 11ee2d57, debug | 5, with 2 upgrades | 107,828 | Held, with the needless null allowed |
 | 3e4f98cf, debug | 14, with 1 upgrade | 201,375 | Held, without that allowance |
 | 25bb4933, debug | 5, with 1 upgrade | 62,823 | Held |
+| **f9c0a53c, the release** | 16, with 1 upgrade | 337,685 | Held |
 
 It judges what [the last one did](checking-reads-and-sites.md#the-record), but for sites, late writes, `WITHREPLY`, and forced carriers and pacing. Promise 5 is judged within 15 s and 3 s, not the stated times.
 A keyspace event must have a cause in the feed, in order and once. The record does not ask whether one was lost.
@@ -56,6 +57,8 @@ A keyspace event must have a cause in the feed, in order and once. The record do
 Of the scripts below, only those that found a bug have been seen to fail on the product.
 
 ## By script
+
+The figures are from the first runs. All but the witnesses' script ran again on the final build.
 
 | Subject | What held |
 | --- | --- |
