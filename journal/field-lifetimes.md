@@ -63,6 +63,11 @@ The simulator's reference model has no time, and knows an end only as a deletion
 never fall, and never be ahead of real time. Without faults they must be real time, across shards too. Clients speak RESP, in pipelines, blocks and scripts, and a subscriber's events are checked. Half of the seeds move slots, and half have faults.
 Before the rule for spans was in, 3 of the first 6 calm seeds failed. Its writes change no deadline, so renewals rest on the property test and the comparison.
 
+Four of 2,000 fresh seeds then failed, each just after all of a shard's nodes had restarted. In each a field's `HPTTL` had grown, which the manual allows then, and no field that had been seen gone came back.
+So the model was wrong. It now lets only the reading of a TTL lapse, and only at such a restart. With that, 4,000 fresh seeds passed.
+
+The test of removals without a pause stopped catching its mutant once searches became ten times as frequent for a subscriber. Its three steps take 16 ms, and 100 with the mutant, so its bound fell from 400 to 40.
+
 A mutant that did not pin a script's deadline had survived, because its test used one shard, whose leader runs the script again. With two shards it is caught.
 
 An import from Valkey had once failed its test with "stream differs". Nothing was wrong with the data. Valkey's `XINFO STREAM FULL` names an `active-time` for each consumer, which Redis 7.0 and Skein do not keep, and the test compared the words. It failed every time with Valkey, which had been tried once.

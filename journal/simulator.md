@@ -146,3 +146,13 @@ The fuzzer of peer messages, at b009064, ran 11 million inputs in ten minutes on
 
 After the formats had changed, each of the three fuzzers ran for ten minutes on one core at b5cb271, and again at e64cf24, and found
 nothing. They tried 26 million peer messages, 1.9 million client inputs and 164,000 scripts for the log.
+
+## Fresh seeds before 0.4.0
+
+| Build | Seeds | Failures |
+| --- | --- | --- |
+| 50e253c8 | 200,000 plain | [A shard waited for an operator](bugs/overlooked-fill-voids-a-sound-disk.md#a-relative), and lost nothing |
+| 50e253c8 | 230,000 with lifetimes, 130,000 with moves, 120,000 with databases, 80,000 with resizing, 9,500 with sessions, 2,500 with queues | [A write landed late](bugs/token-of-one-block-excuses-its-pipeline.md), which is fixed |
+| f9c0a53c | 200,000 plain, 1,000 with sales, 2,000 with holds | Four with holds, where [the model was wrong](field-lifetimes.md#checks) |
+
+A release build plays 200,000 plain seeds in 85 s on 32 cores. They missed the late write, so sweep every mode. Storage runs were not swept beyond CI's.

@@ -84,15 +84,17 @@ impl Faults {
         }
     }
 
-    /// All nodes of a shard crash and soon start again, so that its time goes on from what it has logged.
-    pub fn restart_shard(&mut self, rng: &mut Rng, world: &mut World) {
+    /// All nodes of a shard crash and soon start again, so that its time goes on from what it has logged. Returns whether they did.
+    pub fn restart_shard(&mut self, rng: &mut Rng, world: &mut World) -> bool {
         let (shard, at_us) = (any_node(rng, world).shard, world.now_us() + rng.up_to(200_000));
-        if self.restarts.is_empty() {
+        let are_all_up = self.restarts.is_empty();
+        if are_all_up {
             for node in world.replicas_of(shard) {
                 world.crash(node, 50);
                 self.restarts.push((at_us, node));
             }
         }
+        are_all_up
     }
 
     /// The shard of database 1 fails for seconds, or the database moves, or any other fault happens.

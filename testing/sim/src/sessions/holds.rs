@@ -2,6 +2,7 @@
 //!
 //! One block gives each hash its fields, and a plain key beside it a lifetime too. So all those count from one instant, and every answer
 //! bounds the hash's **age**. That must agree with the key's, never fall, and never be ahead of real time. In a calm run it is real time.
+//! Only a TTL may grow, when all of a shard's machines reboot. What has been seen to be gone stays gone even then.
 
 use std::ops::Range;
 
@@ -76,6 +77,7 @@ struct Request {
 struct Sight<'a> {
     request: &'a Request,
     answered_ms: i64,
+    reads: &'a [(usize, Read)],
     ages: Vec<(usize, Range<i64>)>,
 }
 
@@ -85,6 +87,8 @@ struct Record {
     /// The connections of the blocks that make those.
     makers: Vec<Connection>,
     requests: Vec<Request>,
+    /// When a whole shard was restarted.
+    reboots_ms: Vec<i64>,
 }
 
 pub(crate) struct Holds {
@@ -193,7 +197,10 @@ impl Holds {
                 match self.rng.index(3) {
                     0 => self.faults.inject(&mut self.rng, world),
                     1 => self.faults.inject_outage(&mut self.rng, world),
-                    _ => self.faults.restart_shard(&mut self.rng, world),
+                    _ => {
+                        let has_rebooted = self.faults.restart_shard(&mut self.rng, world);
+                        self.record.reboots_ms.extend(has_rebooted.then(|| now_ms(world)));
+                    }
                 }
             }
             if self.rng.percent(self.move_percent) {
@@ -361,7 +368,7 @@ impl Holds {
                 let age =
                     |(&(at, read), number): (&(usize, _), _)| (at, self.record.hashes[at].ages(read, number));
                 let ages = reads.iter().zip(numbers).map(age).collect();
-                sights.push(Sight { request, answered_ms: at_us.div_ceil(1_000) as i64, ages });
+                sights.push(Sight { request, answered_ms: at_us.div_ceil(1_000) as i64, reads, ages });
             }
         }
         Ok(sights)
@@ -370,14 +377,22 @@ impl Holds {
     fn audit_ages(&self) -> CheckResult {
         let (sights, hashes) = (self.sights()?, &self.record.hashes);
         let mut reached = vec![Vec::new(); hashes.len()];
-        for Sight { answered_ms, ages, .. } in &sights {
-            ages.iter().for_each(|(at, age)| reached[*at].push((*answered_ms, age.start)));
+        for Sight { request, answered_ms, reads, ages } in &sights {
+            let reboot_ms = self.record.reboots_ms.iter().copied().find(|&ms| ms >= request.sent_ms);
+            for ((_, read), (at, age)) in reads.iter().zip(ages) {
+                let is_ttl = matches!(read, Read::Left(_)) && age.end < i64::MAX;
+                let until_ms = reboot_ms.filter(|_| is_ttl).unwrap_or(i64::MAX);
+                reached[*at].push((*answered_ms, age.start, until_ms));
+            }
         }
         let unix_ms = |at: usize, age_ms: i64| age_ms.saturating_add(hashes[at].began_ms.unwrap_or(0));
-        for Sight { request, answered_ms, ages } in &sights {
+        for Sight { request, answered_ms, ages, .. } in &sights {
             let shown = || format!("{request:?} shows the ages {ages:?} at {answered_ms} ms");
             for &(at, Range { start, end }) in ages {
-                let earlier = reached[at].iter().filter(|it| it.0 < request.sent_ms).map(|it| it.1);
+                let earlier = reached[at]
+                    .iter()
+                    .filter(|it| it.0 < request.sent_ms && *answered_ms <= it.2)
+                    .map(|it| it.1);
                 let beside = ages.iter().filter(|it| it.0 == at).map(|it| it.1.start);
                 let least_ms = earlier.chain(beside).max().unwrap_or(0);
                 ensure!(least_ms < end, Lifetimes, "{}, though hash {at} has reached {least_ms}", shown());

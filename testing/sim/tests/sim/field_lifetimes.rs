@@ -262,7 +262,7 @@ fn fields_that_one_step_has_no_room_for_are_removed_without_a_pause() -> TestRes
     stage.expect(&holds.join(" ; ").replace(" AT ", &format!(" {} ", &at_ms[1..])), ":1")?;
     stage.run(5_000)?;
     let times_us = Vec::from_iter(stage.sessions.replies(subscriber)[1..].iter().map(|reply| reply.at_us));
-    ensure(times_us.len() > 2 && times_us[times_us.len() - 1] - times_us[0] < 400_000, times_us)
+    ensure(times_us.len() > 2 && times_us[times_us.len() - 1] - times_us[0] < 40_000, times_us)
 }
 
 #[test]
