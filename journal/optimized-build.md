@@ -15,6 +15,9 @@ And a committed profile is tied to one compiler, and goes stale silently. The co
 - `llvm-profdata merge --sparse` cut the file from 23 MB to 4.6. It leaves out the code that never ran, so that is optimised as usual, and not for size.
 - `cargo install --git` does not read `.cargo`, and so gets no profile. Nor does a build with `RUSTC_WRAPPER` set.
 
+For 0.4.0, the program of the Debian package and one from `cargo install --git` each ran 8 × 3 at 120,000 a second for 30 s, once, on a quiet machine. Both held with a clean audit:
+a cross-shard p99 of 35 and 31 ms, at 105 and 107 µs. The one without a profile had a median of 17.9 ms against 15.3, so longer turns probably hide what the profile saves.
+
 ## Its gain alone
 
 4cd2d9ab was built with its fresh profile and without. The two ran in turn on a 32-core machine, three times each: `scripts/measure --shards 8 --rate 120000 --duration 10s`. All audits were clean.
