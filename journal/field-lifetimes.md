@@ -64,7 +64,8 @@ never fall, and never be ahead of real time. Without faults they must be real ti
 Before the rule for spans was in, 3 of the first 6 calm seeds failed. Its writes change no deadline, so renewals rest on the property test and the comparison.
 
 Four of 2,000 fresh seeds then failed, each just after all of a shard's nodes had restarted. In each a field's `HPTTL` had grown, which the manual allows then, and no field that had been seen gone came back.
-So the model was wrong. It now lets only the reading of a TTL lapse, and only at such a restart. With that, 4,000 fresh seeds passed.
+So the model was wrong. It now lets only the reading of a TTL lapse, and only at such a restart of a shard that may own the hash. My first form excused it at any shard's restart, which a model's review found too loose.
+With that, 4,000 fresh seeds passed, among them those four.
 
 The test of removals without a pause stopped catching its mutant once searches became ten times as frequent for a subscriber. Its three steps take 16 ms, and 100 with the mutant, so its bound fell from 400 to 40.
 

@@ -1,6 +1,6 @@
 //! The clusters of session runs, and what goes wrong in them.
 
-use skein_data::{Database, SlotMap, slot_of};
+use skein_data::{Database, ShardId, SlotMap, slot_of};
 use skein_protocol::{MoveOrder, NodeId, Settings};
 
 use crate::rng::Rng;
@@ -84,8 +84,8 @@ impl Faults {
         }
     }
 
-    /// All nodes of a shard crash and soon start again, so that its time goes on from what it has logged. Returns whether they did.
-    pub fn restart_shard(&mut self, rng: &mut Rng, world: &mut World) -> bool {
+    /// All nodes of a shard crash and soon start again, so that its time goes on from what it has logged. Returns the shard, if they did.
+    pub fn restart_shard(&mut self, rng: &mut Rng, world: &mut World) -> Option<ShardId> {
         let (shard, at_us) = (any_node(rng, world).shard, world.now_us() + rng.up_to(200_000));
         let are_all_up = self.restarts.is_empty();
         if are_all_up {
@@ -94,7 +94,7 @@ impl Faults {
                 self.restarts.push((at_us, node));
             }
         }
-        are_all_up
+        are_all_up.then_some(shard)
     }
 
     /// The shard of database 1 fails for seconds, or the database moves, or any other fault happens.

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use skein_data::slot_of;
+use skein_data::{ShardId, slot_of};
 use skein_protocol::MoveOrder;
 
 use super::faults::{Faults, any_node, draw_world};
@@ -87,8 +87,10 @@ struct Record {
     /// The connections of the blocks that make those.
     makers: Vec<Connection>,
     requests: Vec<Request>,
-    /// When a whole shard was restarted.
-    reboots_ms: Vec<i64>,
+    /// Each tag's slot with a shard that has had it, or was told to take it.
+    owners: Vec<(u16, ShardId)>,
+    /// When such a shard of a tag's slot was restarted.
+    reboots_ms: Vec<(u16, i64)>,
 }
 
 pub(crate) struct Holds {
@@ -192,14 +194,17 @@ impl Holds {
         self.sessions.run(world, 1_000_000)?;
         let subscriber = self.send_anew(world, "PSUBSCRIBE __keyevent@0__:*\r\n");
         self.sessions.run(world, 500_000)?;
+        let slots = TAGS.map(|tag| slot_of(tag.as_bytes()));
+        self.record.owners.extend(slots.map(|slot| (slot, world.settings.slots.owner(slot))));
         for _ in 0..STEPS {
             if self.rng.percent(self.fault_percent) {
                 match self.rng.index(3) {
                     0 => self.faults.inject(&mut self.rng, world),
                     1 => self.faults.inject_outage(&mut self.rng, world),
                     _ => {
-                        let has_rebooted = self.faults.restart_shard(&mut self.rng, world);
-                        self.record.reboots_ms.extend(has_rebooted.then(|| now_ms(world)));
+                        let shard = self.faults.restart_shard(&mut self.rng, world);
+                        let owned = self.record.owners.iter().filter(|it| Some(it.1) == shard);
+                        self.record.reboots_ms.extend(owned.map(|it| (it.0, now_ms(world))));
                     }
                 }
             }
@@ -233,6 +238,7 @@ impl Holds {
         if let Some(leader) = world.leader(world.slot_map(asked).owner(slot)) {
             let order = MoveOrder { first: slot, last: slot, to: to.shard, bytes_per_s: 1 << 30 };
             world.move_slots(leader, order);
+            self.record.owners.push((slot, to.shard));
         }
     }
 
@@ -378,10 +384,11 @@ impl Holds {
         let (sights, hashes) = (self.sights()?, &self.record.hashes);
         let mut reached = vec![Vec::new(); hashes.len()];
         for Sight { request, answered_ms, reads, ages } in &sights {
-            let reboot_ms = self.record.reboots_ms.iter().copied().find(|&ms| ms >= request.sent_ms);
             for ((_, read), (at, age)) in reads.iter().zip(ages) {
                 let is_ttl = matches!(read, Read::Left(_)) && age.end < i64::MAX;
-                let until_ms = reboot_ms.filter(|_| is_ttl).unwrap_or(i64::MAX);
+                let slot = slot_of(hashes[*at].name.as_bytes());
+                let reboot = self.record.reboots_ms.iter().find(|it| it.0 == slot && it.1 > request.sent_ms);
+                let until_ms = reboot.filter(|_| is_ttl).map_or(i64::MAX, |it| it.1);
                 reached[*at].push((*answered_ms, age.start, until_ms));
             }
         }
