@@ -175,6 +175,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [What the fixes after 0.2.0 cost a booking](cost-of-the-later-fixes.md)
 - [What a booking costs with the cures of level 4](cost-of-level-4.md)
 - [The figures at level 4 on one machine](figures-at-level-4.md)
+- [The figures of 0.4.0 on one machine, and beside other databases](figures-of-0.4.0.md)
 - [On separate machines](separate-machines.md)
 - [The frozen job on 180 machines: passive leaders, and fewer restarts](passive-leaders.md)
 - [A noisy fleet on one machine](noisy-fleet.md)

@@ -56,7 +56,7 @@ The Node example was slow only at its end. A sale that draws a seat and then req
 ## On real processes
 
 [`scripts/beside-valkey`](../scripts/beside-valkey/main.go) ran on a quiet machine of 32 cores, with release builds of a1eb94ba without and with these changes, in turn. Neither had a profile, or [optimistic reads](optimistic-reads.md).
-Each of three runs lasted 1 s, and the rows share one cluster, so only the first finds its train cold. [The manual](../docs/performance.md#a-popular-train) has the other sales.
+Each of three runs lasted 1 s, and the rows share one cluster, so only the first finds its train cold. [The other sales](#the-other-sales) follow.
 
 | Connections × depth | Before, a second | After | Valkey is faster by | The change that does it |
 | --- | --- | --- | --- | --- |
@@ -82,6 +82,23 @@ Each of three runs lasted 1 s, and the rows share one cluster, so only the first
 | A rate limiter, 1 × 100 | | 627 to 767 | **101 to 107** | None |
 
 The bold figures miss their aims of 5,000 a second and of 15 times. Valkey's links had no delay in any row. No buyer with an outbox was refused by either build, so [naming a decider for a crowd](hot-sales.md#the-figures) had cured that.
+
+### The other sales
+
+These are from before [joint batches](joint-batches.md). Three shards and one Valkey 9.1 with `appendfsync always` kept their files in memory, with 0.5 ms added to each sync.
+A cell has Skein's median sales a second in three runs of 1 s, and how many times faster Valkey was in its best run.
+
+| The sale | 50 buyers | 1,000 buyers | 4 pipelines of 100 |
+| --- | --- | --- | --- |
+| Pays with `REQUIRE` and `ADD` | 5,300 (3.6) | 10,700 (3.2) | 15,200 (2.8) |
+| Reads its wallet | 6,000 (2.9) | 8,000 (4.8) | 7,500 (6.0) |
+| Writes its seat to the rider's list | 5,000 (3.8) | 8,600 (3.4) | 7,400 (6.2) |
+| Writes it to one outbox | 4,900 (3.3) | 9,100 (3.7) | 10,000 (5.2) |
+| Has two popular legs | 5,100 (3.3) | 9,400 (3.0) | 8,700 (4.9) |
+| Has a fare for each seat | 5,700 (3.5) | 10,600 (3.9) | 10,600 (5.1) |
+| Names a key after its seat | **300 (56)** | **220 (543)** | 9,700 (4.6) |
+
+Only the last row had refusals: 18 to 93% with 1,000 buyers. One pipeline sells 8,800 a second, or 5,100 on 1 ms links. Pipelines of `PTTL`s or rate limiters were **100 times slower** than on Valkey.
 
 ## What is still slow
 

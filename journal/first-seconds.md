@@ -1,6 +1,6 @@
 # A sale's first seconds, and 185,000 a second
 
-Status: current.
+Status: current. **185,000 [did not hold again](figures-of-0.4.0.md#runs-of-60-s)** with the release build, in three runs.
 
 **Problem.** 200,000 bookings a second [had missed three times](full-machines.md#the-final-runs) on one machine, with bookings unanswered. Even 180,000 missed at 10 × 3, by one burst from 1.3 to 2.7 s.
 In that burst the stores' flushes took 5 cores, against 2 later. The 3 million riders that had just been loaded lay in the memtables, and all 30 nodes flushed them at once, under the sale.
