@@ -83,10 +83,20 @@ The setting is in `.cargo/config.toml`, since it covers every program of tests, 
 
 The simulations now also wait until `cargo test` has ended. Idle priority orders only the guest's threads, and a host takes time from a machine that uses all its cores, whoever uses them.
 
+## The runs for 0.4.0
+
+The tests of upgrades now open all releases' folders side by side, and take 61 s together on a busy machine. The hunts through seeds begin before the other mutants. Neither change was timed alone, and the host was calm that day.
+
+| Commit | Minutes | Result |
+| --- | --- | --- |
+| fc19d139, beside other builds | Stopped after 24 | Fifteen cluster tests and three stock clients failed while another program had filled the disk. Most said so |
+| f9c0a53c, from a fresh clone, beside other work | 20.2 | One mutant survived, because [a later change had made its test's bound too wide](field-lifetimes.md#checks) |
+| 78dcc1ba, from a fresh clone | 18.9 | All 63 steps passed. Building took 195 s, `cargo test` 468, and the searches and mutants then 321 |
+
 ## Still to do
 
 - Only two full runs in a row have passed. Flakes need many more to show.
 - The client's tests against fake clusters still race a real clock.
 - Three mutants need 6,700 to 9,100 seeds, on one thread each. They should get directed tests.
 - A new version number renames every crate's artifacts, so it rebuilds everything from nothing. Change it when nobody else is building.
-- When the host takes 40% of the machine, a run takes over 40 minutes. Four tests that open each release's folders in turn then keep `cargo test` going for minutes on an idle machine, and the simulations wait for them.
+- When the host takes 40% of the machine, a run takes over 40 minutes. That was before the tests of upgrades ran side by side.
