@@ -18,8 +18,10 @@ impl Level {
     pub const OLDEST: Self = Self(3);
     /// Numbered databases, and all else that nodes of 0.3.0 would not understand, or would not repeat.
     pub const DATABASES: Self = Self(4);
+    /// The fixes that nodes of 0.4.0 would not understand, or would not repeat.
+    pub const FIXES: Self = Self(5);
     /// The highest that this release can read.
-    pub const NEWEST: Self = Self::DATABASES;
+    pub const NEWEST: Self = Self::FIXES;
 
     /// Whether it is [`FIRST`](Self::FIRST).
     pub fn is_first(&self) -> bool {
