@@ -23,14 +23,12 @@ impl Address {
         Self { host: Ipv4Addr::LOCALHOST.to_string(), port }
     }
 
-    /// The address that the node binds. Others may reach it by a name or through NAT, so it listens on every interface
-    /// unless the address is a loopback address. A name may lead to IPv4 or IPv6, and `[::]` stands for both.
+    /// The address that the node binds, if its machine has that. A name may lead anywhere, by IPv4 or IPv6, and `[::]` stands for all.
     pub fn listen_on(&self) -> SocketAddr {
         let ip = match self.host.parse::<IpAddr>() {
-            Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+            Ok(ip) => ip,
             Err(_) if self.host.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv6Addr::UNSPECIFIED.into(),
+            Err(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(ip, self.port)
     }
@@ -98,14 +96,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_loopback_address_keeps_a_node_to_its_machine() {
+    fn only_a_name_has_a_node_listen_on_every_interface() {
         for (text, bound) in [
             ("127.0.0.2:1", "127.0.0.2:1"),
             ("localhost:1", "127.0.0.1:1"),
             ("[::1]:1", "[::1]:1"),
-            ("10.0.0.1:1", "0.0.0.0:1"),
+            ("10.0.0.1:1", "10.0.0.1:1"),
             ("db-1.example:1", "[::]:1"),
-            ("[2001:db8::1]:1", "[::]:1"),
+            ("[2001:db8::1]:1", "[2001:db8::1]:1"),
         ] {
             let address: Address = text.parse().unwrap();
             assert_eq!(address.to_string(), text);

@@ -31,6 +31,13 @@ pub enum Error {
          that `skein init` wrote, or on a network that you trust wholly, --insecure"
     )]
     Unlocked(Address),
+    /// It has no keys, and its kernel does not tell which user has opened a connection.
+    #[error(
+        "cannot keep this machine's other users out, since its kernel lacks CONFIG_INET_DIAG or forbids its use ({0}); lock the \
+         cluster, or give them all rights with `skein up --all-local-users` or `all_local_users = true` in the config, \
+         or for a spare with --insecure"
+    )]
+    CallersUnknown(io::Error),
     /// Its cluster is locked, and it was given no keys.
     #[error("the config says that this cluster is locked; give --keys with the folder of its keys")]
     KeysMissing,

@@ -119,6 +119,59 @@ fn an_unlocked_node_tells_nothing_to_another_user_on_a_peers_port() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn an_unlocked_node_that_cannot_tell_users_apart_starts_only_if_all_are_allowed() {
+    let cluster = Cluster::start_like(sole_replica(false), 1);
+    assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());
+    cluster.local.stop().unwrap();
+    let (dir, scratch) = (cluster.local.dir(), cluster.scratch.path());
+    let program = crate::harness::preloading("no_socket_diag.c", "NO_SOCKET_DIAG", scratch, scratch);
+    let up = |options: &[&str]| {
+        let mut command = Command::new(&program);
+        command.args(["up", "--detach", "--dir"]).arg(dir).args(options);
+        command
+    };
+    let _guard = cluster.local.guard().unwrap();
+    fails_saying(&mut up(&[]), "CONFIG_INET_DIAG");
+    succeeds(&mut up(&["--all-local-users"]));
+    assert_eq!(cluster.ask("s0a", &["GET seat"]), text("ann"));
+}
+
+/// In a network namespace whose machine has 10.0.0.5, and lacks 10.0.0.6, as it would behind NAT.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_node_listens_only_at_its_address_if_its_machine_has_that() {
+    let isolated = |lines: &str| {
+        let mut command = crate::harness::as_root("unshare");
+        let setup = "set -e; ip link set lo up; ip address add 10.0.0.5/32 dev lo";
+        command.args(["--net", "bash", "-c", &format!("{setup}; {lines}")]);
+        command
+    };
+    if !isolated("ss").output().is_ok_and(|output| output.status.success()) {
+        return crate::transactions::skip("listeners", "iproute2, and have root");
+    }
+    for (host, bound) in [("10.0.0.5", "10.0.0.5:"), ("10.0.0.6", "0.0.0.0:"), ("db1.invalid", "*:")] {
+        let scratch = TempDir::new().unwrap();
+        fs::write(scratch.path().join("hosts"), host).unwrap();
+        init(scratch.path(), "--out prod --shards 1 --replicas 1 --memory 8MiB --insecure");
+        let lines = format!(
+            "{SKEIN:?} node --config prod/cluster.toml --id s0a --data s0a --seals off --insecure >&2 &
+            trap 'kill -9 $!; wait; rm -r s0a' EXIT
+            until [ $(ss -Hltn | wc -l) = 4 ]; do kill -0 $!; sleep 0.05; done; ss -Hltn"
+        );
+        let output = isolated(&lines).current_dir(scratch.path()).output().unwrap();
+        let sockets = String::from_utf8_lossy(&output.stdout);
+        let addresses = sockets.lines().filter_map(|line| line.split_whitespace().nth(3));
+        assert_eq!(
+            addresses.filter(|it| it.starts_with(bound)).count(),
+            4,
+            "{}",
+            crate::harness::printed(&output)
+        );
+    }
+}
+
+#[test]
 fn a_locked_cluster_does_not_start_without_its_keys() {
     let cluster = Cluster::start_like(sole_replica(true), 1);
     assert_eq!(cluster.ask("s0a", &["SET seat ann"]), ok());

@@ -22,14 +22,9 @@ const ROOT: u32 = 0;
 
 static KERNEL: OnceLock<Mutex<Kernel>> = OnceLock::new();
 
-/// Turns the checks on for the rest of the process's life.
-pub(crate) fn shut_out_others() {
-    match Kernel::open() {
-        Ok(kernel) => drop(KERNEL.set(Mutex::new(kernel))),
-        Err(error) => tracing::warn!(
-            "every user of this machine can do anything, since its kernel does not tell who connects: {error}; lock the cluster"
-        ),
-    }
+/// Turns the checks on for the rest of the process's life. Fails if the kernel cannot make them.
+pub(crate) fn shut_out_others() -> io::Result<()> {
+    Kernel::open().map(|kernel| drop(KERNEL.set(Mutex::new(kernel))))
 }
 
 /// Whether the user who has opened this accepted connection may come in.

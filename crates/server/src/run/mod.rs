@@ -61,7 +61,7 @@ pub fn run(
     let unconfirmed = spare::places(&config, config_path);
     // The setting is this machine's alone, and earlier releases could not read a config that has it.
     if !std::mem::take(&mut config.all_local_users) && matches!(security, Security::LoopbackOnly) {
-        crate::net::local_users::shut_out_others();
+        crate::net::local_users::shut_out_others().map_err(Error::CallersUnknown)?;
     }
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()

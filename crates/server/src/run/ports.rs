@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -31,7 +31,7 @@ use crate::stats::STILL_OPENING;
 
 /// Fails if another process answers as this node at its peer address. It waits for that name to be looked up.
 ///
-/// A node listens on every interface, so it also starts on the wrong host. Its peers then see the same node with an
+/// A node that lacks its address listens on every interface, so it also starts on the wrong host. Its peers then see the same node with an
 /// empty disk. That is safe, but they would ignore the first process, which is the one that clients can reach.
 pub(super) async fn check_not_running(connector: &Arc<Connector>) -> Result<(), Error> {
     let (me, own) = (connector.membership.me, connector.membership.own());
@@ -163,12 +163,29 @@ pub(super) fn listen(setting: &'static str, address: &Address) -> Result<TcpList
     Reserved::new(setting, address)?.listen()
 }
 
-/// Even `localhost` may have only an IPv6 address.
+/// Even `localhost` may have only an IPv6 address. An address that the machine lacks may lead to any of its own, through NAT.
 fn local_address(address: &Address) -> SocketAddr {
     let (usual, other) = (address.listen_on(), SocketAddr::from((Ipv6Addr::LOCALHOST, address.port)));
     let has_only_other =
         || address.to_connect().to_socket_addrs().is_ok_and(|mut all| all.all(|it| it == other));
-    if usual.ip().is_loopback() && has_only_other() { other } else { usual }
+    match usual.ip() {
+        ip if ip.is_loopback() && has_only_other() => other,
+        ip if ip.is_loopback() || ip.is_unspecified() || is_of_this_machine(ip) => usual,
+        ip => {
+            tracing::warn!(
+                "this machine does not have {ip}, so port {} is open on every interface",
+                usual.port()
+            );
+            let any = if ip.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+            SocketAddr::new(any, usual.port())
+        }
+    }
+}
+
+/// Any other failure counts as a yes, so that it opens no port more widely.
+fn is_of_this_machine(ip: IpAddr) -> bool {
+    let error = bind((ip, 0).into()).err().and_then(|error| Errno::from_io_error(&error));
+    !matches!(error, Some(Errno::ADDRNOTAVAIL | Errno::AFNOSUPPORT))
 }
 
 /// `[::]` takes IPv4 too, whatever the system's default is, and only that if the kernel has no IPv6.

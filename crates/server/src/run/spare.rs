@@ -123,8 +123,7 @@ impl Spare {
                 Err(Error::Unlocked(self.address.clone()))
             }
             Security::LoopbackOnly => {
-                local_users::shut_out_others();
-                Ok(None)
+                local_users::shut_out_others().map(|()| None).map_err(Error::CallersUnknown)
             }
             Security::Insecure => Ok(None),
         }
