@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use skein_data::{Rights, Transaction};
+use skein_data::{Acl, Database, Rights, Transaction};
 
 use crate::Args;
 use crate::error::{Error, quote};
@@ -12,12 +12,49 @@ use crate::node::{Audited, Deed, NodeInfo};
 use crate::plan::is;
 use crate::table::Command;
 
-/// The subcommands that are for admins, or that change something for all clients.
-const SUBCOMMANDS: [(&str, &str); 4] =
-    [("client", "KILL"), ("client", "UNBLOCK"), ("slowlog", "RESET"), ("script", "FLUSH")];
+/// The subcommands that are for admins, or that change something for all clients, and the role that each takes. No restricted user may send them.
+const SUBCOMMANDS: [(&str, &str, Rights); 6] = [
+    ("client", "KILL", Rights::Admin),
+    ("client", "UNBLOCK", Rights::Admin),
+    ("slowlog", "RESET", Rights::Admin),
+    ("script", "FLUSH", Rights::ReadWrite),
+    ("acl", "GETUSER", Rights::Admin),
+    ("acl", "DRYRUN", Rights::Admin),
+];
 
 /// No more of a command's arguments are shown.
 const MAX_ARGUMENTS: usize = 8;
+
+/// A command that is audited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct AdminCommand {
+    name: &'static str,
+    /// `None` for a flush.
+    subcommand: Option<&'static str>,
+    needs: Rights,
+}
+
+impl AdminCommand {
+    #[inline]
+    pub fn of(command: &Command, args: Args) -> Option<Self> {
+        if command.needs == Some(Rights::Admin) {
+            return Some(Self { name: command.name, subcommand: None, needs: Rights::Admin });
+        }
+        let is_named =
+            |&(name, sub, _): &(_, _, _)| command.name == name && args.first().is_some_and(|it| is(it, sub));
+        let (name, subcommand, needs) = SUBCOMMANDS.into_iter().find(is_named)?;
+        Some(Self { name, subcommand: Some(subcommand), needs })
+    }
+
+    /// Whether such a user may send it. Its error would not tell, for that may come only with its turn, or with its block's `EXEC`.
+    pub fn is_allowed(self, role: Rights, acl: Option<&Acl>, database: Option<Database>) -> bool {
+        let may_flush = |acl: &Acl| {
+            let mut flushed = Database::all().filter(|it| self.name == "flushall" || Some(*it) == database);
+            self.subcommand.is_none() && acl.allows_all(true) && flushed.all(|it| acl.databases.contains(it))
+        };
+        role >= self.needs && acl.is_none_or(may_flush)
+    }
+}
 
 /// The other end of a new connection.
 #[derive(Clone, Copy, Debug)]
@@ -38,29 +75,34 @@ impl From<u64> for Caller {
 pub(crate) struct Auditor(pub Option<SocketAddr>);
 
 impl Auditor {
-    /// Reports a failed login, or a command that is for admins, unless it is malformed.
+    /// Reports a failed login, or a command that is for admins, unless it is allowed and malformed.
     #[inline]
     pub fn on_command(
         &self,
-        client: &Client,
+        (client, database): (&Client, impl FnOnce() -> Option<Database>),
         (command, args): (&Command, Args),
         error: Option<&Error>,
         node: &dyn NodeInfo,
     ) {
-        let is_named =
-            |&(name, sub): &(_, _)| command.name == name && args.first().is_some_and(|it| is(it, sub));
         if let Some(Error::WrongPassword) = error {
-            self.on_failed_login(command, args, node);
-        } else if command.needs == Some(Rights::Admin) || SUBCOMMANDS.iter().any(is_named) {
-            let deed = match error {
-                None => Deed::Command,
-                Some(Error::NoAuth | Error::NoPermission { .. } | Error::Restricted(_)) => Deed::Denied,
-                Some(_) => return,
-            };
-            let shown = args.iter().take(MAX_ARGUMENTS).map(|word| quote(word));
-            let words = Vec::from_iter([command.name.to_uppercase()].into_iter().chain(shown));
-            self.report(client, deed, &words.join(" "), node);
+            return self.on_failed_login(command, args, node);
         }
+        let Some(admin) = AdminCommand::of(command, args) else { return };
+        // Everybody may ask about themselves. What follows the user's name may be a key or a password.
+        let shown = match (command.name, args) {
+            ("acl", [_, user, ..]) if *user == client.user().as_bytes() => return,
+            ("acl", _) => 2,
+            _ => MAX_ARGUMENTS,
+        };
+        let deed = match admin.is_allowed(client.login.role(), client.login.acl().map(|it| &**it), database())
+        {
+            false => Deed::Denied,
+            true if error.is_none() => Deed::Command,
+            true => return,
+        };
+        let shown = args.iter().take(shown).map(|word| quote(word));
+        let words = Vec::from_iter([command.name.to_uppercase()].into_iter().chain(shown));
+        self.report(client, deed, &words.join(" "), node);
     }
 
     /// Reports each attempt in which a script flushes, which only an admin's can.

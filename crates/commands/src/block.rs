@@ -53,6 +53,11 @@ impl Block {
         self.queued.len() + self.deferred.len()
     }
 
+    /// That of its next command, unless a deferred `SELECT` may change it.
+    pub fn database(&self) -> Option<Database> {
+        self.deferred.iter().all(|words| *words[0] != *b"select").then_some(self.plan.database)
+    }
+
     pub fn has_token(&self) -> bool {
         self.plan.transaction.token.is_some()
     }

@@ -194,8 +194,7 @@ impl Interpreter {
     }
 
     pub fn has_stale_login(&self, node: &dyn NodeInfo) -> bool {
-        let subscribed = self.client.subscriptions.iter().flat_map(|all| &all.credentials);
-        self.client.credential.as_deref().into_iter().chain(subscribed).any(|it| it.is_stale(node))
+        self.client.credential.as_ref().is_some_and(|it| it.is_stale(node))
     }
 
     pub fn awaits_login(&self) -> bool {
@@ -310,7 +309,9 @@ impl Interpreter {
                 .and_then(|()| self.run(command, args, node))
                 .and_then(|work| self.confine(work)),
         };
-        command.inspect(|it| self.auditor.on_command(&self.client, (it, args), outcome.as_ref().err(), node));
+        let database = || self.block.as_ref().map_or(Some(self.unit_database()), Block::database);
+        let error = outcome.as_ref().err();
+        command.inspect(|it| self.auditor.on_command((&self.client, database), (it, args), error, node));
         if command.is_some_and(|command| command.name == "select") {
             match (&outcome, &self.block) {
                 (Ok(_), None) => {}

@@ -1,13 +1,14 @@
 //! The state of a `SCAN`, a `KEYS` or a `RANDOMKEY`.
 //!
-//! Shards only return pages of keys. `KEYS` and `RANDOMKEY` may need many pages, and their session asks for one after the
+//! Shards only return pages of keys. `KEYS`, `RANDOMKEY` and a restricted user's `SCAN` may need many pages, and their session asks for one after the
 //! other. So what they have found counts as the connection's memory, and they stop when their client disconnects.
 
 use skein_data::limits::MAX_OUTPUT_BYTES;
-use skein_data::{Blob, Walk, WalkResult};
+use skein_data::{Blob, KeySource, Walk, WalkResult};
 
 use crate::error::Error;
 use crate::filter::Filter;
+use crate::own_pages::OwnPage;
 use crate::random_key::Draw;
 use crate::resp::Writer;
 
@@ -22,6 +23,8 @@ pub(crate) struct KeyScan {
     /// The request for the current page.
     walk: Walk,
     pub filter: Filter,
+    /// A restricted user's page, until it is complete.
+    own_page: Option<Box<OwnPage>>,
     found: Vec<Blob>,
     found_bytes: usize,
 }
@@ -37,7 +40,7 @@ enum Goal {
 
 impl KeyScan {
     pub fn page(walk: Walk, filter: Filter) -> Self {
-        Self { goal: Goal::Page, walk, filter, found: Vec::new(), found_bytes: 0 }
+        Self { goal: Goal::Page, walk, filter, own_page: None, found: Vec::new(), found_bytes: 0 }
     }
 
     pub fn all(walk: Walk, filter: Filter) -> Self {
@@ -59,11 +62,27 @@ impl KeyScan {
 
     /// Roughly the memory that it takes.
     pub fn size_bytes(&self) -> usize {
-        self.filter.size_bytes() + self.found_bytes + size_of_val(&self.found[..])
+        let own_bytes = self.own_page.as_ref().map_or(0, |page| page.size_bytes());
+        self.filter.size_bytes() + own_bytes + self.found_bytes + size_of_val(&self.found[..])
     }
 
     /// Takes a page, and returns whether another is needed. [`walk`](Self::walk) then asks for that.
     pub fn add_page(&mut self, page: &WalkResult) -> bool {
+        let shows_page_ends = matches!(self.goal, Goal::Page | Goal::Random(_));
+        let acl = self.filter.acl.as_ref().filter(|_| shows_page_ends && page.source == KeySource::Store);
+        let Some(acl) = acl else { return self.take_page(page) };
+        let mut own = self.own_page.take().unwrap_or_else(|| OwnPage::new(&self.walk).into());
+        match own.add(page, &self.walk, acl) {
+            Some(page) => self.take_page(&page),
+            None => {
+                (self.walk.cursor, self.walk.names_wanted) = (page.next, Some(KEYS_PER_PAGE));
+                self.own_page = Some(own);
+                true
+            }
+        }
+    }
+
+    fn take_page(&mut self, page: &WalkResult) -> bool {
         let passes = self.filter.compile();
         for (name, _) in page.keys.iter().filter(|(name, kind)| passes(name, *kind)) {
             self.found_bytes += KEY_OVERHEAD_BYTES + name.len();

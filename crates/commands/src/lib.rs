@@ -31,6 +31,7 @@ pub mod limits;
 mod login;
 mod node;
 mod one_clock;
+mod own_pages;
 mod plan;
 mod procedure;
 mod random_key;

@@ -93,10 +93,6 @@ pub(crate) struct Credential {
 }
 
 impl Credential {
-    pub fn take_password_of(&mut self, other: &Self) {
-        self.password.clone_from(&other.password);
-    }
-
     /// Whether it now gives other rights, or none.
     pub fn is_stale(&self, node: &dyn NodeInfo) -> bool {
         node.authenticate(self.user.as_bytes(), &self.password).as_ref() != Some(&self.rights)

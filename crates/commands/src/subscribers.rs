@@ -153,7 +153,7 @@ impl Subscribers {
 
     pub(crate) fn enter(&self, client: u64) -> Subscriber {
         self.write().by_client.insert(client, BTreeSet::new());
-        Subscriber { all: self.clone(), client, acls: Vec::new() }
+        Subscriber { all: self.clone(), client, acl: None }
     }
 }
 
@@ -315,18 +315,18 @@ impl Subscribers {
 pub(crate) struct Subscriber {
     all: Subscribers,
     client: u64,
-    /// Those of the restricted users who have subscribed. A subscription outlives `AUTH` as another.
-    acls: Vec<Arc<Acl>>,
+    /// `None` unless its user is restricted.
+    acl: Option<Arc<Acl>>,
 }
 
 impl Subscriber {
     pub fn restrict(&mut self, acl: Option<&Arc<Acl>>) {
-        self.acls.extend(acl.filter(|acl| !self.acls.contains(acl)).cloned());
+        self.acl = acl.cloned();
     }
 
-    /// A keyspace event names a key, which each of them must be allowed to read.
+    /// A keyspace event names a key, which its user must be allowed to read.
     pub fn may_hear(&self, publication: &Publication) -> bool {
-        self.acls.iter().all(|acl| publication.concerned_key().is_none_or(|key| acl.shows_row(&key)))
+        self.acl.as_ref().is_none_or(|acl| publication.concerned_key().is_none_or(|key| acl.shows_row(&key)))
     }
 
     pub fn add(&self, kind: Kind, names: &[Blob]) {

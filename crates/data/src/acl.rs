@@ -41,6 +41,11 @@ impl Acl {
         self.keys.covers(b"*") || (!writes && self.read_keys.covers(b"*"))
     }
 
+    /// Whether it may read every key of every database.
+    pub fn hides_no_key(&self) -> bool {
+        self.allows_all(false) && self.databases.iter().eq(Database::all())
+    }
+
     /// Whether a feed or an export may have this row of a store. Neither shows tokens.
     pub fn shows_row(&self, row: &Key) -> bool {
         match row.owning_key() {

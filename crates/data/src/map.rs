@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use crate::{
-    Collection, Due, Export, Exported, InSlot, Key, Record, Space, View, Walk, WalkResult, Write, cursor_at,
-};
+use crate::{Collection, Due, Export, Exported, Key, Record, Space, View, Walk, WalkResult, Write};
 
 /// A shard's records, or a whole database's.
 pub type Records = BTreeMap<Key, Record>;
@@ -92,7 +90,7 @@ impl MapStore for Records {
     fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> WalkResult {
         let is_met = |(key, _): &(&Key, &Record)| {
             key.section() == Space::Data.of(walk.database)
-                && (walk.cursor..end).contains(&cursor_at(key.slot()))
+                && (walk.cursor..end).contains(&key.database.cursor_of(&key.name))
         };
         let mut walked = WalkResult { next: end, source: walk.source, ..WalkResult::default() };
         for (key, record) in self.iter().filter(is_met) {

@@ -10,10 +10,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Blob, Database, Glob, KeySource, Output, SLOTS, ShardId, SlotMap, WalkResult};
+use crate::{Blob, Database, Glob, KeySource, Output, SLOTS, ShardId, SlotMap, WalkResult, slot_of};
 
-/// A cursor's bits below its slot, whose meaning is up to the store. With these, a cursor fits in the 53 bits that
+/// A cursor's bits below its slot. With these, a cursor fits in the 53 bits that
 /// survive in clients whose numbers are floats.
 pub const CURSOR_BITS_IN_SLOT: u32 = 39;
 
@@ -24,6 +25,20 @@ pub const CURSOR_BITS_IN_FAMILY: u32 = 23;
 #[inline]
 pub fn family_of(name: &[u8]) -> &[u8] {
     name.split(|&byte| byte == b'{' || byte.is_ascii_digit()).next().unwrap_or(name)
+}
+
+impl Database {
+    /// Where a key sorts in a store: its slot, 16 bits for its family, and 32 for its name. This is a stored format.
+    #[inline]
+    pub fn place_of(self, name: &[u8]) -> u64 {
+        let slot = self.slot().unwrap_or_else(|| slot_of(name));
+        u64::from(slot) << 48 | xxh3_64(family_of(name)) >> 48 << 32 | xxh3_64(name) >> 32
+    }
+
+    /// Where a walk meets a key.
+    pub fn cursor_of(self, name: &[u8]) -> u64 {
+        self.place_of(name) >> (48 - CURSOR_BITS_IN_SLOT)
+    }
 }
 
 /// A walk that has found this much of names ends, however few they are.

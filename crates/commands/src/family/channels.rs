@@ -10,7 +10,6 @@ use super::scan::pattern;
 use super::{Client, Context, Subcommands};
 use crate::Args;
 use crate::error::Error;
-use crate::login::Credential;
 use crate::plan::{Plan, name, value};
 use crate::reply::Shape;
 use crate::resp::Writer;
@@ -43,8 +42,6 @@ pub(crate) struct Subscriptions {
     /// For each [`Kind`].
     names: [BTreeSet<Blob>; 3],
     pub size_bytes: usize,
-    /// Those of the users who have subscribed. A subscription outlives `AUTH` as another.
-    pub credentials: Vec<Credential>,
 }
 
 /// A change of subscriptions.
@@ -114,7 +111,6 @@ pub fn subscribe(client: &mut Client, command: &str, kind: Kind, args: Args) -> 
         return Err(Error::Invalid("too many subscriptions: the limit is 100000 channels and 1000 patterns"));
     }
     let (all, mut reply) = (client.subscriptions.get_or_insert_default(), Vec::new());
-    all.credentials.extend(client.credential.as_deref().filter(|it| !all.credentials.contains(it)).cloned());
     for name in &names {
         if all.names[kind as usize].insert(name.clone()) {
             all.size_bytes += subscription_bytes(kind, name);

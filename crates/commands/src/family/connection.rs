@@ -25,16 +25,18 @@ const CLIENT: Subcommands = Subcommands {
 };
 
 fn log_in(client: &mut Client, node: &dyn NodeInfo, user: &[u8], password: &[u8]) -> Result<(), Error> {
-    client.credential = client.login.attempt(node, user, password)?.map(Box::new);
+    let mut login = client.login.clone();
+    let credential = login.attempt(node, user, password)?.map(Box::new);
+    // They were allowed to one user. That one may move to a new password.
+    let is_same = || login == client.login && credential.as_ref().is_none_or(|it| *it.user == *client.user());
+    if client.subscriptions.is_some() && !is_same() {
+        return Err(Error::Invalid(
+            "this connection has subscriptions; end them before you log in as another user",
+        ));
+    }
+    (client.login, client.credential) = (login, credential);
     if let Some((credential, loads)) = client.credential.as_ref().zip(node.user_loads()) {
         client.meter = loads.meter(&credential.user);
-    }
-    // A user who has moved to a new password keeps their subscriptions.
-    if let Some((new, all)) = client.credential.as_deref().zip(client.subscriptions.as_mut()) {
-        all.credentials
-            .iter_mut()
-            .filter(|old| old.user == new.user)
-            .for_each(|old| old.take_password_of(new));
     }
     Ok(())
 }

@@ -4,7 +4,7 @@
 use std::cell::LazyCell;
 
 use skein_data::limits::MAX_VALUE_BYTES;
-use skein_data::{Acl, Database, Glob, Level, Rights, ShardId, parse_integer};
+use skein_data::{Database, Databases, Glob, Level, Rights, ShardId, parse_integer};
 
 use super::{Client, Context, REDIS_VERSION, Subcommands};
 use crate::error::{Error, quote};
@@ -57,6 +57,8 @@ pub(super) struct Info {
     sections: Vec<&'static str>,
     is_plain: bool,
     visible_shard: Option<ShardId>,
+    /// Those in which its user may read every key.
+    databases: Databases,
 }
 
 /// In a block or under `ASYNC` it shows the keys as they were last counted.
@@ -79,7 +81,11 @@ impl Info {
                 asked(name) || (everything && (name != "Users" || asked("all") || asked("everything")))
             })
             .collect();
-        Self { sections, is_plain: args.is_empty(), visible_shard: client.visible_shard }
+        let is_open = |database: &Database| {
+            client.login.acl().is_none_or(|acl| acl.allows_all(false) && acl.databases.contains(*database))
+        };
+        let databases = Database::all().filter(is_open).collect();
+        Self { sections, is_plain: args.is_empty(), visible_shard: client.visible_shard, databases }
     }
 
     /// `None` if it needs no count.
@@ -154,7 +160,11 @@ impl Info {
             let mean_ms = 1_000 * sum(|count| count.left_s) / expiring.max(1);
             (keys > 0).then(|| (name, format!("keys={keys},expires={expiring},avg_ttl={mean_ms}")))
         };
-        Database::all().zip(DATABASES).filter_map(line).collect()
+        Database::all()
+            .zip(DATABASES)
+            .filter(|(it, _)| self.databases.contains(*it))
+            .filter_map(line)
+            .collect()
     }
 }
 
@@ -201,8 +211,7 @@ pub fn slowlog(Context { client, node, out, .. }: &mut Context, args: Args) -> R
             out.array(shown.len());
             for (id, SlowRequest { unix_us, took_us, command, key, address, name }) in shown {
                 // The entry names no database, and its key may have been cut short.
-                let is_open = |acl: &Acl| acl.allows_all(false) && acl.databases.iter().eq(Database::all());
-                let key = key.as_ref().filter(|_| client.login.acl().is_none_or(|acl| is_open(acl)));
+                let key = key.as_ref().filter(|_| client.login.acl().is_none_or(|acl| acl.hides_no_key()));
                 out.array(6).integer(*id).integer(unix_us / 1_000_000).integer(*took_us);
                 out.array(1 + key.iter().len()).bulk(command.to_ascii_uppercase());
                 key.iter().fold(&mut *out, |out, key| out.bulk(key)).bulk(address).bulk(name);

@@ -1,11 +1,13 @@
 //! Sessions, driven through their public interface against a database in memory.
 
+mod audit;
 mod batches;
 mod blocking;
 mod bounds;
 mod channels;
 mod fetching;
 mod guesses;
+mod hidden_keys;
 mod idle_writes;
 mod levels;
 mod listings;

@@ -50,6 +50,10 @@ pub struct Memory {
     pub removed: Option<Rights>,
     /// Every user's, unless it is `secret`.
     pub password: Option<&'static [u8]>,
+    /// What `INFO` is told of database 0.
+    pub counted_keys: u64,
+    /// The lines of its audit trail.
+    pub audited: std::cell::RefCell<Vec<(skein_commands::Deed, String)>>,
 }
 
 impl Memory {
@@ -218,6 +222,15 @@ impl NodeInfo for Memory {
             Arc::new(Acl { keys, read_keys, channels, databases })
         });
         Some(Permissions { role, acl })
+    }
+
+    fn audit(&self, line: skein_commands::Audited) {
+        self.audited.borrow_mut().push((line.deed, line.request.into()));
+    }
+
+    fn figures(&self) -> skein_commands::Figures {
+        let count = skein_commands::KeyCount { keys: self.counted_keys, ..Default::default() };
+        skein_commands::Figures { keys: vec![(0, Database::ZERO, count)], ..Default::default() }
     }
 
     fn user_loads(&self) -> Option<&UserLoads> {

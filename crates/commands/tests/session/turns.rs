@@ -56,10 +56,12 @@ fn a_login_lasts_as_long_as_the_work_that_it_has_admitted() {
 fn a_login_lasts_as_long_as_its_subscriptions() {
     for (kind, change) in ["", "P", "S"].into_iter().flat_map(|kind| OTHER_LOGINS.map(|it| (kind, it))) {
         let (memory, session) = (&mut Memory::default(), &mut Session::locked(1));
-        ask(memory, session, &format!("HELLO 3 AUTH read-write secret ; {kind}SUBSCRIBE c ; {change}"));
+        ask(memory, session, &format!("HELLO 3 AUTH read-write secret ; {kind}SUBSCRIBE c"));
+        assert!(ask(memory, session, change).starts_with("-ERR this connection has subscriptions"));
+        assert_eq!(ask(memory, session, "ACL WHOAMI"), "$10 read-write");
         memory.removed = Some(Rights::ReadWrite);
         assert!(session.has_stale_login(memory), "{kind}SUBSCRIBE ; {change}");
-        ask(memory, session, &format!("AUTH admin secret ; {kind}UNSUBSCRIBE"));
+        ask(memory, session, &format!("{kind}UNSUBSCRIBE ; AUTH admin secret"));
         assert!(!session.has_stale_login(memory));
     }
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use skein_data::{
-    Blob, Collection, Database, Due, Key, Record, SLOTS, Section, Space, Value, ValueType, Version, slot_of,
+    Blob, Collection, Database, Due, Key, Record, SLOTS, Section, Space, Value, ValueType, Version,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -102,12 +102,8 @@ impl SortPrefix {
     }
 
     fn of_key(database: Database, name: &[u8]) -> Self {
-        let family = skein_data::family_of(name);
-        Self(
-            u64::from(database.slot().unwrap_or_else(|| slot_of(name))) << Self::BITS_IN_SLOT
-                | xxh3_64(family) >> 48 << 32
-                | xxh3_64(name) >> (64 - PREFIX_HASH_BITS),
-        )
+        let place = database.place_of(name);
+        Self(place >> 32 << 32 | u64::from(place as u32 >> (32 - PREFIX_HASH_BITS)))
     }
 }
 
