@@ -188,7 +188,6 @@ A shard with a disk under 1 GiB refuses any transaction that needs over a sixtee
 
 - An unlocked node asks Linux who owns the other end of each connection. The kernel soon forgets whose a closed socket was, so a client that closes before it has been accepted may be ignored. Only keys let a client check who listens.
 - To keep web pages out, an HTTP request to an unlocked node must name it as `localhost` or by an IP address.
-- A connection's subscriptions stay tied to the user who made them, even after `AUTH` as another.
 - A connection on the peer port has 0.6 s for its handshake. A client that has not logged in may send 16 KiB of an unfinished command. An HTTP connection without a request is closed after 10 s.
 - An unlocked node without `--insecure` refuses to start on any address but loopback. A locked cluster never starts without its keys.
 - The systemd unit's user is `skein-ID`, which limits a node's id to 25 characters.
