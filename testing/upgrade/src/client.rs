@@ -1,11 +1,12 @@
 //! A connection that takes commands in the workload's notation.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use skein_cluster::LocalCluster;
 use skein_cluster::resp::{Connection, Reply};
-use skein_upgrade::{Answered, Dump};
+use skein_upgrade::{Answered, Dump, all_keys};
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -66,8 +67,12 @@ impl Client {
         Ok(Answered { token, reply: self.last_reply(&commands)?, commands })
     }
 
+    pub fn all_keys(&mut self) -> Result<BTreeSet<String>> {
+        all_keys(|commands| self.last_reply(commands))
+    }
+
     pub fn dump(&mut self, key: &str) -> Result<Dump> {
-        let dump = Dump::of(key, |command| self.last_reply(&[command]))?;
+        let dump = Dump::of(key, |commands| self.last_reply(commands))?;
         ensure!(!dump.value.concat().contains(char::REPLACEMENT_CHARACTER), "{key} is not text");
         Ok(dump)
     }

@@ -9,7 +9,7 @@
 //!
 //! A folder that ends in `under-0.3.0` has clusters that that release ran without their being finalized.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
@@ -30,7 +30,7 @@ pub const LAST_KEY: &str = "last";
 /// What the clients of a fixture's cluster knew when it ended. Old archives hold this, so a new field needs a default.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Expected {
-    /// Every key but those of `transfers` and `expiring`.
+    /// Every key but those of `transfers` and `expiring`, named as by [`all_keys`].
     pub keys: BTreeMap<String, Dump>,
     /// Keys that had only seconds left.
     pub expiring: Vec<String>,
@@ -53,6 +53,9 @@ pub struct Dump {
     pub value: Vec<String>,
     /// Its `PTTL`.
     pub left_ms: i64,
+    /// The `HPTTL` of each field that has a deadline.
+    #[serde(default)]
+    pub fields_left_ms: BTreeMap<String, i64>,
 }
 
 /// A block, and the answer that its token has saved.
@@ -60,7 +63,7 @@ pub struct Dump {
 pub struct Answered {
     /// The arguments of `ONCE`.
     pub token: String,
-    /// From `MULTI` to `EXEC`.
+    /// From `MULTI` to `EXEC`, after a `SELECT` if its database is not 0.
     pub commands: Vec<String>,
     /// The reply to `EXEC`.
     pub reply: Reply,
@@ -83,12 +86,13 @@ pub struct Transfer {
     pub commits: Option<bool>,
 }
 
-/// The archive called `name` of each disk format and level that has one.
+/// The archive called `name` of each disk format and level that has one, oldest first.
 pub fn archives(name: &str) -> Result<Vec<PathBuf>> {
     let formats = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures"))?;
     let paths = formats.map(|format| Ok(format?.path().join(format!("{name}.tar.zst"))));
     let mut found = paths.collect::<Result<Vec<_>>>()?;
     found.retain(|path| path.exists());
+    found.sort();
     anyhow::ensure!(!found.is_empty(), "there is no fixture {name}");
     Ok(found)
 }
@@ -118,9 +122,30 @@ fn leaves(reply: Reply) -> Vec<Reply> {
     }
 }
 
+/// The keys of all databases. Outside database 0, a name comes after its database's number and a space.
+///
+/// `ask` sends a pipeline, and returns the last reply.
+pub fn all_keys(mut ask: impl FnMut(&[String]) -> Result<Reply>) -> Result<BTreeSet<String>> {
+    let mut keys = BTreeSet::new();
+    for database in 0..16 {
+        let select = format!("SELECT {database}");
+        if !lacks_level(&ask(std::slice::from_ref(&select))?) {
+            let names = strings(ask(&[select, "KEYS *".into()])?)?.into_iter();
+            keys.extend(names.map(|name| if database == 0 { name } else { format!("{database} {name}") }));
+        }
+    }
+    Ok(keys)
+}
+
+fn lacks_level(reply: &Reply) -> bool {
+    matches!(reply, Reply::Error(why) if why.contains("needs level"))
+}
+
 impl Dump {
-    /// Reads a key that exists.
-    pub fn of(key: &str, mut ask: impl FnMut(String) -> Result<Reply>) -> Result<Self> {
+    /// Reads one of [`all_keys`].
+    pub fn of(key: &str, mut ask: impl FnMut(&[String]) -> Result<Reply>) -> Result<Self> {
+        let (database, key) = key.split_once(' ').unwrap_or(("0", key));
+        let mut ask = |command| ask(&[format!("SELECT {database}"), command]);
         let Reply::Status(kind) = ask(format!("TYPE {key}"))? else { bail!("{key} has no type") };
         let (listing, lookup) = match kind.as_str() {
             "string" => (format!("MGET {key}"), None),
@@ -140,10 +165,21 @@ impl Dump {
         if matches!(kind.as_str(), "hash" | "set") {
             elements.sort();
         }
+        let mut fields_left_ms = BTreeMap::new();
+        if kind == "hash" {
+            let times = ask(format!("HPTTL {key} FIELDS {} {}", elements.len(), elements.join(" ")))?;
+            for (name, time) in
+                elements.iter().zip(if lacks_level(&times) { vec![] } else { strings(times)? })
+            {
+                if time != "-1" {
+                    fields_left_ms.insert(name.clone(), time.parse()?);
+                }
+            }
+        }
         if let Some(lookup) = lookup {
             elements.extend(strings(ask(format!("{lookup} {key} {}", elements.join(" ")))?)?);
         }
         let Reply::Integer(left_ms) = ask(format!("PTTL {key}"))? else { bail!("{key} has no PTTL") };
-        Ok(Self { value: [vec![kind], elements].concat(), left_ms })
+        Ok(Self { value: [vec![kind], elements].concat(), left_ms, fields_left_ms })
     }
 }

@@ -13,8 +13,9 @@ use skein_upgrade::Expected;
 
 use crate::transfers::kind_of;
 
-/// A script is replaced by its steps, and of a walk only the taking of its snapshot is logged.
-const NOT_LOGGED: [&str; 4] = ["Op::Eval", "Op::Missed", "KeySource::Store", "KeySource::Snapshot"];
+/// A script is replaced by its steps, and of a walk only the taking of its snapshot is logged. A `PUBLISH` carries its own count.
+const NOT_LOGGED: [&str; 5] =
+    ["Question::Receivers", "Op::Eval", "Op::Missed", "KeySource::Store", "KeySource::Snapshot"];
 
 /// No fixture has these, for the workload does not lead to them.
 const NOT_REACHED: [&str; 7] = [
@@ -130,6 +131,8 @@ impl Logs {
         let mut all = all_variants().map_err(|error| anyhow!("{error}"))?;
         all.retain(|it| !IN_FIRST_FIXTURE.lines().any(|line| line == it));
         all.retain(|it| !NOT_REACHED.contains(&it.as_str()));
+        // It leads to a checkpoint, so it is in the fixture `flushed`.
+        all.remove("Op::FlushDatabase");
         all.retain(|it| !level.is_first() || it != "Contents::StreamWithGroups");
         let missing = Vec::from_iter(all.difference(&found).filter(|it| !NOT_LOGGED.contains(&it.as_str())));
         ensure!(missing.is_empty(), "no log has {missing:?}");

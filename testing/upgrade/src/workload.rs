@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use skein_cluster::LocalCluster;
 use skein_cluster::resp::Reply;
-use skein_upgrade::{Answered, Expected, strings};
+use skein_data::Level;
+use skein_upgrade::{Answered, Expected};
 
 use crate::client::Client;
 
@@ -22,9 +23,17 @@ const TESTS_AFTER_WRITES: [&str; 5] = [
 /// Runs everything, on keys that have `prefix`.
 pub fn run(cluster: &LocalCluster, prefix: &str, expected: &mut Expected) -> Result<()> {
     let client = &mut Client::new(cluster, "s2b", prefix)?;
+    let has_databases = cluster.config().founding_level >= Level::DATABASES;
+    if has_databases {
+        // A flush asks for a checkpoint, so it comes before what is to stay in the logs.
+        client.ask("SELECT 7; SET @0flushed 1; FLUSHDB; SET @0kept 1; SELECT 0")?;
+    }
     blocks(client, "block", include_str!("blocks.txt"), expected)?;
     if !cluster.config().founding_level.is_first() {
         blocks(client, "group", include_str!("groups.txt"), expected)?;
+    }
+    if has_databases {
+        databases(&mut Client::new(cluster, "s1a", &format!("{prefix}4"))?, expected)?;
     }
     large_values(client)?;
     blocks(client, "revision", include_str!("revisions.txt"), expected)?;
@@ -58,7 +67,7 @@ pub fn revise(cluster: &LocalCluster, prefix: &str, expected: &mut Expected) -> 
 /// Notes every key that does not belong to a transfer.
 pub fn record_keys(cluster: &LocalCluster, expected: &mut Expected) -> Result<()> {
     let mut client = Client::new(cluster, "s0a", "")?;
-    for key in strings(client.ask("KEYS *")?)? {
+    for key in client.all_keys()? {
         if !expected.transfers.iter().any(|transfer| transfer.keys.contains(&key)) {
             expected.keys.insert(key.clone(), client.dump(&key)?);
         }
@@ -81,6 +90,24 @@ fn blocks(client: &mut Client, name: &str, lines: &str, expected: &mut Expected)
         let answered = client.once(token, line.trim_start_matches('!'))?;
         ensure!(matches!(answered.reply, Reply::Array(_)) != line.starts_with('!'), "{answered:?}");
         expected.answered.push(answered);
+    }
+    Ok(())
+}
+
+/// What level 4 has added, in several databases.
+fn databases(client: &mut Client, expected: &mut Expected) -> Result<()> {
+    client.ask("MULTI; SET @0counted 1; PUBSUB NUMSUB @1news; EXEC")?;
+    client.ask("EVAL redis.call('SET',KEYS[1],redis.call('PUBLISH','news','sold')) 1 @0heard")?;
+    for database in [0, 1, 9] {
+        let (select, first) = (format!("SELECT {database}"), expected.answered.len());
+        client.ask(&select)?;
+        blocks(client, &format!("in{database}:"), include_str!("databases.txt"), expected)?;
+        expected.answered[first..].iter_mut().for_each(|it| it.commands.insert(0, select.clone()));
+        // A hash of many pages, in which every other field has a deadline.
+        let names = Vec::from_iter((0..400).map(|number| format!("seat{number}")));
+        client.ask(&format!("HSET @1train {} held", names.join(" held ")))?;
+        let timed = Vec::from_iter(names.into_iter().step_by(2));
+        client.ask(&format!("HEXPIRE @1train 3000000000 FIELDS {} {}", timed.len(), timed.join(" ")))?;
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use skein_client::feed::Source;
 use skein_cluster::resp::Reply;
 use skein_cluster::{ClusterStatus, Fault, LocalCluster, Spec};
 use skein_upgrade::{
-    Answered, BACKUPS, Dump, EXPORT, Expected, LAST_KEY, Transfer, archives, strings, unpack,
+    Answered, BACKUPS, Dump, EXPORT, Expected, LAST_KEY, Transfer, all_keys, archives, strings, unpack,
 };
 
 use crate::harness::{Cluster, TIMEOUT, eventually, ok, preloading, skein, succeeds};
@@ -56,7 +56,7 @@ fn a_cluster_that_was_killed_under_load_can_gain_and_lose_a_shard() {
 
 #[test]
 fn tables_get_their_parity_without_any_write() {
-    let mut upgraded = Upgraded::open(archives("stopped").unwrap().last().unwrap(), 0);
+    let mut upgraded = Upgraded::open(&archives("stopped").unwrap()[0], 0);
     let cluster = &upgraded.cluster;
     // How many of its tables lack it, and how many have it.
     let count = |id| {
@@ -177,19 +177,20 @@ fn restore(dir: &Path, words: &str) -> Cluster {
 }
 
 fn check_copy(cluster: &Cluster, keys: &BTreeMap<String, Dump>) {
-    assert!(
-        BTreeSet::from_iter(&strings(cluster.ask("s0a", &["KEYS *"])).unwrap()).into_iter().eq(keys.keys())
-    );
+    let ask = |commands: &[String]| Ok(cluster.ask("s0a", commands));
+    assert!(all_keys(ask).unwrap().iter().eq(keys.keys()));
     for (key, dump) in keys {
-        let found = Dump::of(key, |command| Ok(cluster.ask("s0a", &[command]))).unwrap();
+        let found = Dump::of(key, ask).unwrap();
         assert_eq!((&found.value, found.left_ms > 0), (&dump.value, dump.left_ms > 0), "{key}");
+        assert!(found.fields_left_ms.keys().eq(dump.fields_left_ms.keys()), "{key}");
     }
 }
 
 fn check_token(cluster: &Cluster, Answered { token, commands, reply }: &Answered) {
     let outcome = if matches!(reply, Reply::Array(_)) { "COMMITTED" } else { "ABORTED" };
+    let select = commands.iter().take_while(|command| command.starts_with("SELECT")).cloned();
     assert_eq!(
-        cluster.ask("s0a", &[format!("OUTCOME {token}")]),
+        cluster.ask("s0a", &Vec::from_iter(select.chain([format!("OUTCOME {token}")]))),
         Reply::Status(outcome.into()),
         "{commands:?}"
     );
@@ -262,16 +263,21 @@ impl Upgraded {
         self.expected.transfers.iter_mut().zip(commits).for_each(|(it, commits)| it.commits = Some(commits));
         let Expected { keys, expiring, answered, transfers, .. } = &self.expected;
         answered.iter().for_each(|answered| check_token(&self.cluster, answered));
+        let ask = |commands: &[String]| Ok(self.cluster.ask("s2a", commands));
         for (key, dump) in keys {
-            let found = Dump::of(key, |command| Ok(self.ask(command))).unwrap();
+            let found = Dump::of(key, ask).unwrap();
             assert_eq!(found.value, dump.value, "{key}");
-            self.check_lifetime(key, dump.left_ms);
+            self.check_lifetime(key, dump.left_ms, found.left_ms);
+            assert!(found.fields_left_ms.keys().eq(dump.fields_left_ms.keys()), "{key}");
+            for (field, &had_ms) in &dump.fields_left_ms {
+                self.check_lifetime(&format!("{key} {field}"), had_ms, found.fields_left_ms[field]);
+            }
         }
         for key in expiring {
             eventually("a key to expire", || self.ask(format!("EXISTS {key}")) == Reply::Integer(0));
         }
         let known = BTreeSet::from_iter(keys.keys().chain(transfers.iter().flat_map(|it| &it.keys)).cloned());
-        assert_eq!(BTreeSet::from_iter(strings(self.ask("KEYS *".into())).unwrap()), known);
+        assert_eq!(all_keys(ask).unwrap(), known);
     }
 
     /// Returns whether it has committed.
@@ -280,7 +286,12 @@ impl Upgraded {
         let commits = found == transfer.after;
         assert!(commits || found == transfer.before, "{transfer:?} left {found:?}");
         assert!(transfer.commits.is_none_or(|told| told == commits), "{transfer:?} left {found:?}");
-        transfer.keys.iter().for_each(|key| self.check_lifetime(key, transfer.left_ms));
+        for key in &transfer.keys {
+            let Reply::Integer(left_ms) = self.ask(format!("PTTL {key}")) else {
+                panic!("{key} has no PTTL")
+            };
+            self.check_lifetime(key, transfer.left_ms, left_ms);
+        }
         if let Some(token) = &transfer.token {
             // What is said of a token that was never saved depends on today's date.
             let outcome = self.ask(format!("OUTCOME {token}"));
@@ -290,8 +301,7 @@ impl Upgraded {
     }
 
     /// The shard's time stood still while the folders were packed.
-    fn check_lifetime(&self, key: &str, had_ms: i64) {
-        let Reply::Integer(left_ms) = self.ask(format!("PTTL {key}")) else { panic!("{key} has no PTTL") };
+    fn check_lifetime(&self, key: &str, had_ms: i64, left_ms: i64) {
         let aged_ms = AGED_BEFORE_MS + self.opened.elapsed().as_millis() as i64;
         let allowed = if had_ms < 0 { had_ms..=had_ms } else { had_ms - aged_ms..=had_ms + RISE_MS };
         assert!(allowed.contains(&left_ms), "{key} had {had_ms} ms left, and has {left_ms}");
