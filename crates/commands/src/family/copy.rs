@@ -2,7 +2,7 @@
 
 use skein_data::{
     Blob, CollectionOp, Contents, Database, Deadline, ExpireIf, ExpiryOp, GroupContents, GroupsQuery, HashOp,
-    Level, Op, Output, StepError, StreamContents, StreamOp, ValueType,
+    Inspect, Level, Op, Output, StepError, StreamContents, StreamOp, ValueType,
 };
 use skein_rdb::payload::Value;
 
@@ -95,49 +95,28 @@ fn copy_value(
     }
     // Each shard has its own time, so what carries over is the time that was left when the source was read.
     let left = data.read(source, ExpiryOp::Left)?;
-    let value = read_value(data, value_type, source)?;
-    let fields_left = field_times(data, value_type, source, ExpiryOp::Left)?;
+    let value = read_value(data, value_type, source, ExpiryOp::Left)?;
     let data = &mut data.to(database);
-    write_value(data, destination, value)?;
-    limit_fields(data, destination, fields_left, Deadline::In)?;
+    write_value(data, destination, value, Deadline::In)?;
     if let Output::Integer(left_ms @ 0..) = left {
         data.write(destination, ExpiryOp::Limit(Deadline::In(left_ms as u64), ExpireIf::default()))?;
     }
     Ok(true)
 }
 
-/// The fields of the key that have deadlines, each with what `read` outputs for it.
-pub(super) fn field_times(
+/// The whole value of a key. A hash comes with its fields' deadlines, each as `time` outputs it.
+pub(super) fn read_value(
     data: &mut Access,
     value_type: ValueType,
     key: &[u8],
-    read: ExpiryOp,
-) -> Result<Vec<(Blob, u64)>, Error> {
-    let mut times = Vec::new();
-    if value_type == ValueType::Hash && data.level >= Level::DATABASES {
-        for name in data.read(key, HashOp::TimedNames)?.elements() {
-            if let Output::Integer(time_ms @ 0..) = data.read(key, read.clone().on_field(name.clone()))? {
-                times.push((name, time_ms as u64));
-            }
-        }
-    }
-    Ok(times)
-}
-
-fn limit_fields(
-    data: &mut Access,
-    key: &[u8],
-    times: Vec<(Blob, u64)>,
-    deadline: fn(u64) -> Deadline,
-) -> Result<(), Error> {
-    let limit = |(name, time_ms)| ExpiryOp::Limit(deadline(time_ms), ExpireIf::default()).on_field(name);
-    times.into_iter().try_for_each(|field| data.write(key, limit(field)))
-}
-
-pub(super) fn read_value(data: &mut Access, value_type: ValueType, key: &[u8]) -> Result<Value, Error> {
+    time: ExpiryOp,
+) -> Result<Value, Error> {
     Ok(Value::Collection(match (value_type, data.read(key, Op::read_all(value_type))?) {
         (ValueType::String, Output::String(value)) => return Ok(Value::String(value)),
-        (ValueType::Hash, Output::Fields { fields, .. }) => Contents::Hash(fields),
+        (ValueType::Hash, Output::Fields { fields, .. }) => match field_times(data, key, time)? {
+            times if times.is_empty() => Contents::Hash(fields),
+            times => return Ok(Value::TimedHash(fields, times)),
+        },
         (ValueType::Set, all) => Contents::Set(all.elements()),
         (ValueType::SortedSet, all) => Contents::SortedSet(all.scored_members()),
         (ValueType::Stream, all) => {
@@ -155,18 +134,45 @@ pub(super) fn read_value(data: &mut Access, value_type: ValueType, key: &[u8]) -
     }))
 }
 
-/// Overwrites the key, and takes its deadline away.
-pub(super) fn write_value(data: &mut Access, key: &[u8], value: Value) -> Result<(), Error> {
+/// The fields of a hash that have deadlines, each with what `time` outputs for it.
+fn field_times(data: &mut Access, key: &[u8], time: ExpiryOp) -> Result<Vec<(Blob, u64)>, Error> {
+    if data.level < Level::DATABASES {
+        // Another node may be at level 4 by the time that this commits. A hash's first deadline changes its size, and makes the run stale.
+        data.read(key, Op::Inspect(Inspect::Size))?;
+        if !data.recorder.has_timed_fields(&data.database.key(key)) {
+            return Ok(Vec::new());
+        }
+        // Nobody writes a deadline before every node can read that level.
+        data.level = Level::DATABASES;
+    }
+    let mut times = Vec::new();
+    for name in data.read(key, HashOp::TimedNames)?.elements() {
+        if let Output::Integer(time_ms @ 0..) = data.read(key, time.clone().on_field(name.clone()))? {
+            times.push((name, time_ms as u64));
+        }
+    }
+    Ok(times)
+}
+
+/// Overwrites the key, and takes its deadline away. `deadline` says what the times of a hash's fields mean.
+pub(super) fn write_value(
+    data: &mut Access,
+    key: &[u8],
+    value: Value,
+    deadline: fn(u64) -> Deadline,
+) -> Result<(), Error> {
     match value {
         Value::String(string) => data.write(key, Op::Set(string)),
         Value::Collection(contents) if data.level >= Level::DATABASES => {
             data.write(key, Op::Collection(CollectionOp::Copy(contents).into()))
         }
         Value::Collection(contents) => data.write(key, contents),
-        Value::TimedHash(fields, deadlines) => {
+        Value::TimedHash(fields, times) => {
             Error::unless_active(Level::DATABASES, data.level)?;
-            write_value(data, key, Value::Collection(Contents::Hash(fields)))?;
-            limit_fields(data, key, deadlines, Deadline::At)
+            write_value(data, key, Value::Collection(Contents::Hash(fields)), deadline)?;
+            times.into_iter().try_for_each(|(name, time_ms)| {
+                data.write(key, ExpiryOp::Limit(deadline(time_ms), ExpireIf::default()).on_field(name))
+            })
         }
     }
 }

@@ -1,11 +1,11 @@
 //! `DUMP` and `RESTORE`, with the payloads of Redis and Valkey.
 
-use skein_data::{Contents, Deadline, ExpireIf, ExpiryOp, Op, Output};
+use skein_data::{Deadline, ExpireIf, ExpiryOp, Op, Output};
 use skein_rdb::Unsupported;
-use skein_rdb::payload::{self, PayloadError, Value};
+use skein_rdb::payload::{self, PayloadError};
 
 use super::collections::Parsed;
-use super::copy::{field_times, read_value, write_value};
+use super::copy::{read_value, write_value};
 use crate::Args;
 use crate::error::Error;
 use crate::plan::{integer, is};
@@ -15,15 +15,7 @@ use crate::reply::Shape;
 pub fn dump(args: Args<'_>) -> Parsed<'_> {
     Ok(Procedure::new(Shape::First, move |data| {
         let Some(value_type) = data.value_type(args[0])? else { return Ok(Output::Nil) };
-        let value = match (
-            read_value(data, value_type, args[0])?,
-            field_times(data, value_type, args[0], ExpiryOp::UnixTime)?,
-        ) {
-            (Value::Collection(Contents::Hash(fields)), times) if !times.is_empty() => {
-                Value::TimedHash(fields, times)
-            }
-            (value, _) => value,
-        };
+        let value = read_value(data, value_type, args[0], ExpiryOp::UnixTime)?;
         Ok(Output::String(payload::encode(&value).into()))
     }))
 }
@@ -43,7 +35,7 @@ pub fn restore(args: Args<'_>) -> Parsed<'_> {
         // The charges send a large payload to a background thread, and end a script that keeps trying bad ones.
         let value =
             payload::decode(args[2], |bytes| data.charge(work_bytes(bytes)).is_ok()).map_err(reply_to)?;
-        write_value(data, key, value)?;
+        write_value(data, key, value, Deadline::At)?;
         if let Some(deadline) = deadline {
             data.write(key, ExpiryOp::Limit(deadline, ExpireIf::default()))?;
         }

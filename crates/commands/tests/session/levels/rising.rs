@@ -1,9 +1,9 @@
-//! A request that meets the change from level 3 to level 4 gets no answer that is false at level 4.
+//! A request that meets a change of level gets no answer that is false at the new level.
 
 use skein_commands::Session;
 use skein_data::Level;
 
-use super::{ask, once_for};
+use super::{ask, levels, once_for};
 use crate::memory::Memory;
 
 #[test]
@@ -46,5 +46,34 @@ fn a_block_does_not_run_at_the_level_that_it_was_queued_at() {
         let reply = ask(memory, session, Level::DATABASES, "EXEC");
         assert!(reply.starts_with(start), "{command}: {reply}");
         assert_eq!(ask(memory, other, Level::DATABASES, "EXISTS seat"), left, "{command}");
+    }
+}
+
+/// Each moves the hash `h` to `g`.
+const WHOLE_READS: [&str; 4] = [
+    "RENAME h g",
+    "COPY h g",
+    "MULTI; RENAME h i; RENAMENX i g; EXEC",
+    "EVAL \"redis.call('RESTORE', 'g', 0, redis.call('DUMP', 'h')) return 1\" 0",
+];
+
+#[test]
+fn a_node_at_any_level_copies_the_deadlines_of_fields_that_another_has_given() {
+    for (command, level, fields) in
+        WHOLE_READS.iter().flat_map(|it| levels().flat_map(move |level| [2, 500].map(|n| (it, level, n))))
+    {
+        // With the stale store, the deadline comes between the command's first run and its commit.
+        for is_stale in [false, true] {
+            let (memory, session) = (&mut Memory::default(), &mut Session::new(1));
+            let fields = String::from_iter((0..fields).map(|number| format!(" f{number} held")));
+            ask(memory, session, level, &format!("HSET h{fields}"));
+            let before = memory.records.clone();
+            ask(memory, session, Level::NEWEST, "HEXPIRE h 100 FIELDS 1 f1");
+            memory.guesses = Some(if is_stale { before } else { memory.records.clone() });
+            let reply = ask(memory, session, level, command);
+            let left = ask(memory, session, Level::NEWEST, "HTTL g FIELDS 2 f0 f1");
+            let is_refused = command.contains("RESTORE") && reply.contains("needs level 4");
+            assert!(is_refused || left == "*2 :-1 :100 ", "{command} at level {level}: {reply}, then {left}");
+        }
     }
 }
