@@ -35,9 +35,10 @@ PREVIOUS = f'CARGO_TARGET_DIR="{CACHE}" scripts/previous-release'
 
 
 def with_previous(command: str) -> str:
-    """Runs `command` with the real previous release. The tests' stand-in for that cannot show a missing gate."""
+    """Runs `command` with the real earlier releases. The tests' stand-in for those cannot show a missing gate."""
     skip = "scripts/previous-release --exists || { echo 'SKIPPED: this clone lacks the previous release'; exit; }"
-    return f"{skip}; SKEIN_PREVIOUS=$({PREVIOUS}); export SKEIN_PREVIOUS; {command}"
+    programs = f"SKEIN_PREVIOUS=$({PREVIOUS}); SKEIN_OLDEST=$({PREVIOUS} --oldest); export SKEIN_PREVIOUS SKEIN_OLDEST"
+    return f"{skip}; {programs}; {command}"
 
 
 def builds() -> list[Step]:

@@ -7,7 +7,7 @@ use crate::harness::text;
 
 #[test]
 fn databases_begin_empty_once_their_level_is_finalized() {
-    let (cluster, old) = of_previous_release(Spec::default(), 2);
+    let (cluster, old) = of_release(Level::OLDEST, Spec::default(), 2);
     // These would be in database 1 if a prefix, or a tag of its slot, named it.
     let slot = skein_data::Database::ALL[1].slot();
     let tag = (0..).map(|n| format!("{{{n}}}")).find(|tag| Some(skein_data::slot_of(tag.as_bytes())) == slot);

@@ -34,6 +34,15 @@ fn an_upgrade_rolls_forward_back_and_forward_under_contending_clients_that_time_
     roll_under_contention(false);
 }
 
+/// The previous release also runs the level before its own, until it is finalized.
+#[test]
+fn an_upgrade_rolls_from_a_previous_release_that_was_never_finalized() {
+    let (cluster, old) = of_previous_release(Spec { level: Some(Level::OLDEST), ..Spec::default() }, 3);
+    let watched = WatchedLoad::start(&cluster, true);
+    roll_back_and_forth(&cluster, &old, || commit_on(&watched.load));
+    watched.audit();
+}
+
 fn roll_under_contention(is_patient: bool) {
     let (cluster, old) = of_previous_release(Spec::default(), 3);
     let watched = WatchedLoad::start(&cluster, is_patient);
@@ -42,12 +51,12 @@ fn roll_under_contention(is_patient: bool) {
 }
 
 fn roll_back_and_forth(cluster: &Cluster, old: &Path, after_each_step: impl Fn()) {
-    let identity = cluster.identity("s0a");
+    let (identity, level) = (cluster.identity("s0a"), cluster.local.config().founding_level);
     for (program, newest) in
         [(Path::new(SKEIN), Level::NEWEST), (old, PREVIOUS), (Path::new(SKEIN), Level::NEWEST)]
     {
         assert!(succeeds(cluster.tool("restart").arg("--binary").arg(program)).contains("Restarted 9 of 9"));
-        assert_eq!(cluster.of_each(|it| (it.levels.bound, it.levels.newest)), [(PREVIOUS, newest); 9]);
+        assert_eq!(cluster.of_each(|it| (it.levels.bound, it.levels.newest)), [(level, newest); 9]);
         assert_eq!(cluster.identity("s0a"), identity);
         after_each_step();
     }
@@ -99,7 +108,7 @@ fn binding_cuts_off_an_old_node_that_is_connected_and_finalizing_can_be_repeated
 
 #[test]
 fn a_node_that_is_only_bound_does_not_abort_a_block_that_may_have_committed_elsewhere() {
-    let cluster = Cluster::start_like(Spec { level: Some(PREVIOUS), ..Spec::default() }, 1);
+    let cluster = Cluster::start_like(Spec { level: Some(Level::OLDEST), ..Spec::default() }, 1);
     assert!(post(&cluster, "s0a", &format!("/level/bind/{}", Level::NEWEST)).contains("200 OK"));
     let reply = cluster.connect("s0a").pipeline(&["MULTI", "MOVE seat 1", "EXEC"]).unwrap().pop().unwrap();
     assert!(reply.is_error("REFUSED"), "{reply:?}");
@@ -107,7 +116,7 @@ fn a_node_that_is_only_bound_does_not_abort_a_block_that_may_have_committed_else
 
 #[test]
 fn a_bound_shard_refuses_a_flush_of_level_3_and_takes_those_of_level_4() {
-    let cluster = Cluster::start_like(Spec { level: Some(PREVIOUS), ..Spec::default() }, 2);
+    let cluster = Cluster::start_like(Spec { level: Some(Level::OLDEST), ..Spec::default() }, 2);
     assert_eq!(cluster.ask("s0a", &["FLUSHALL"]), ok());
     for id in ["s1a", "s1b", "s1c"] {
         assert!(post(&cluster, id, &format!("/level/bind/{}", Level::NEWEST)).contains("200 OK"));
@@ -125,7 +134,7 @@ fn a_bound_shard_refuses_a_flush_of_level_3_and_takes_those_of_level_4() {
 
 #[test]
 fn a_node_of_an_added_shard_does_not_deny_a_new_command_before_it_has_heard_the_level() {
-    let mut cluster = Cluster::start_like(Spec { level: Some(PREVIOUS), ..Spec::default() }, 1);
+    let mut cluster = Cluster::start_like(Spec { level: Some(Level::OLDEST), ..Spec::default() }, 1);
     succeeds(&mut cluster.tool("upgrade --finalize"));
     cluster.resize("add-shard");
     let (old, new) = (["s0a", "s0b", "s0c"], ["s1a", "s1b", "s1c"]);
@@ -213,7 +222,11 @@ fn a_new_cluster_is_at_the_newest_level_and_a_restore_needs_that() {
     succeeds(new.tool("backup").arg("--to").arg(&place));
     new.fault(Fault::Kill, "s0c");
     new.fault(Fault::Wipe, "s0c");
-    new.local.clone().with_program(previous_program(new.scratch.path())).fault(Fault::Restart, "s0c").ok();
+    new.local
+        .clone()
+        .with_program(earlier_program(PREVIOUS, new.scratch.path()))
+        .fault(Fault::Restart, "s0c")
+        .ok();
     new.wait_until_logged("s0c", &["was founded at level", "too old"]);
 
     let target = Cluster::start_like(Spec { level: Some(PREVIOUS), ..Spec::default() }, 1);

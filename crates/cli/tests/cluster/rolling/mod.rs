@@ -1,4 +1,5 @@
-//! Rolling restarts and upgrades. This program with its level capped stands in for the previous release, unless `SKEIN_PREVIOUS` names a real one.
+//! Rolling restarts and upgrades. This program with its level capped stands in for an earlier release, unless a variable names the real one:
+//! `SKEIN_PREVIOUS` for the previous release, and `SKEIN_OLDEST` for the one whose level is the oldest that still runs.
 
 mod databases;
 mod groups;
@@ -28,20 +29,25 @@ fn program_in(folder: &Path, lines: &str) -> PathBuf {
     script(lines, folder)
 }
 
-fn real_previous_program() -> Option<PathBuf> {
-    std::env::var_os("SKEIN_PREVIOUS").map(PathBuf::from)
+/// The real release whose newest level this is.
+fn real_program(level: Level) -> Option<PathBuf> {
+    std::env::var_os(if level == PREVIOUS { "SKEIN_PREVIOUS" } else { "SKEIN_OLDEST" }).map(PathBuf::from)
 }
 
-fn previous_program(scratch: &Path) -> PathBuf {
-    let stand_in = format!("SKEIN_NEWEST_LEVEL={PREVIOUS} exec {SKEIN:?} \"$@\"");
-    real_previous_program().unwrap_or_else(|| program_in(&scratch.join("old"), &stand_in))
+fn earlier_program(level: Level, scratch: &Path) -> PathBuf {
+    let stand_in = format!("SKEIN_NEWEST_LEVEL={level} exec {SKEIN:?} \"$@\"");
+    real_program(level).unwrap_or_else(|| program_in(&scratch.join("old"), &stand_in))
 }
 
-/// A cluster that the previous release has founded and runs, and that program. Its faults start the new one.
 fn of_previous_release(spec: Spec, shards: u16) -> (Cluster, PathBuf) {
-    let (spec, mut old) = (Spec { level: Some(PREVIOUS), ..spec }, PathBuf::new());
+    of_release(PREVIOUS, spec, shards)
+}
+
+/// A cluster that the release of this level has founded and runs, and that program. Its faults start the new one.
+fn of_release(level: Level, spec: Spec, shards: u16) -> (Cluster, PathBuf) {
+    let (spec, mut old) = (Spec { level: Some(spec.level.unwrap_or(level)), ..spec }, PathBuf::new());
     let mut cluster = Cluster::start_after(spec, shards, |local, scratch| {
-        old = previous_program(scratch);
+        old = earlier_program(level, scratch);
         local.with_program(&old)
     });
     cluster.local = cluster.local.clone().with_program(SKEIN);

@@ -1,12 +1,12 @@
-//! This program meets a cluster that 0.3.0 runs and has never finalized. No stand-in can do that, so these need `SKEIN_PREVIOUS`.
+//! This program meets a cluster that 0.3.0 runs and has never finalized. No stand-in can do that, so these need `SKEIN_OLDEST`.
 
 use super::*;
 use crate::harness::text;
 
 /// One shard with a key, and the program that runs it. Its faults start the new one.
 fn unfinalized(level: u16) -> Option<(Cluster, PathBuf)> {
-    let Some(old) = real_previous_program() else {
-        eprintln!("skipped, since SKEIN_PREVIOUS is not set");
+    let Some(old) = real_program(Level::OLDEST) else {
+        eprintln!("skipped, since SKEIN_OLDEST is not set");
         return None;
     };
     let spec = Spec { level: Some(Level(level)), ..Spec::default() };
@@ -40,7 +40,7 @@ fn a_new_node_leaves_a_running_cluster_and_its_own_folder_as_they_were() {
 }
 
 #[test]
-fn after_a_stop_it_runs_at_level_3_and_can_go_back_to_the_previous_release() {
+fn after_a_stop_it_runs_at_level_3_and_can_go_back_to_the_release_of_that_level() {
     let Some((cluster, old)) = unfinalized(1) else { return };
     cluster.local.stop().unwrap();
     cluster.local.start().unwrap();
@@ -55,6 +55,9 @@ fn after_a_stop_it_runs_at_level_3_and_can_go_back_to_the_previous_release() {
     [Fault::Kill, Fault::Wipe, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0c"));
     cluster.wait_until(ClusterStatus::is_healthy);
     succeeds(cluster.tool("restart").arg("--binary").arg(old));
-    assert_eq!(cluster.of_each(|it| (it.levels.active, it.levels.newest)), [(Level::OLDEST, PREVIOUS); 3]);
+    assert_eq!(
+        cluster.of_each(|it| (it.levels.active, it.levels.newest)),
+        [(Level::OLDEST, Level::OLDEST); 3]
+    );
     assert_eq!(cluster.ask("s0c", &["GET seat"]), text("ada"));
 }

@@ -178,7 +178,7 @@ fn a_locked_cluster_under_a_supervisor_is_upgraded_by_its_admin_from_afar() {
     let (installed, is_over) = (|scratch: &Path| scratch.join("installed"), AtomicBool::new(false));
     let spec = Spec { level: Some(PREVIOUS), locked: true, ..Spec::default() };
     let cluster = Cluster::start_after(spec, 2, |local, scratch| {
-        std::os::unix::fs::symlink(previous_program(scratch), installed(scratch)).unwrap();
+        std::os::unix::fs::symlink(earlier_program(PREVIOUS, scratch), installed(scratch)).unwrap();
         let others = format!("[ $1 = node ] || exec {SKEIN:?} \"$@\"");
         let node = format!("exec {:?} \"$@\" --supervised", installed(scratch));
         local.with_program(script(&format!("{others}\n{node}"), scratch))

@@ -7,7 +7,7 @@ use super::*;
 
 #[test]
 fn no_node_of_either_release_grants_more_than_is_configured() {
-    let (cluster, old) = of_previous_release(Spec { locked: true, ..Spec::default() }, 1);
+    let (cluster, old) = of_release(Level::OLDEST, Spec { locked: true, ..Spec::default() }, 1);
     let app = Credentials::load(Authority::at(cluster.local.dir()).credentials_path("app")).unwrap();
     let log_in = |id: &str| Connection::open_as(&cluster.node(id).client, Some(&app), TIMEOUT);
     cluster.fault(Fault::Kill, "s0c");
