@@ -88,6 +88,22 @@ tests:
       - expr: ALERTS{alertstate="firing"}
         eval_time: 390m
 
+  - name: a held transaction pages at once, through an election, and until it is released
+    interval: 15s
+    input_series:
+      - { series: 'skein_held_transactions{job="skein", shard="1", node="s1a"}', values: 1x3 0x20 }
+      - { series: 'skein_held_transactions{job="skein", shard="1", node="s1b"}', values: 0x4 1x8 0x10 }
+    promql_expr_test:
+      - expr: sum by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 0m
+        exp_samples: &held
+          - { labels: '{alertname="SkeinTransactionHeld", shard="1"}', value: 1 }
+      - expr: sum by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: *held
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 5m
+
   - name: a feed that has stopped is behind, and one that has turned to another replica is not
     interval: 1m
     input_series:

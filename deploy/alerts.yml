@@ -27,6 +27,13 @@ groups:
         annotations:
           summary: Shard {{ $labels.regressed_shard }} has lost acknowledged commits; transactions may be half applied.
 
+      - alert: SkeinTransactionHeld
+        # Only a leader reports it, so the range bridges elections.
+        expr: max by (job, shard) (max_over_time(skein_held_transactions[1m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} holds a transaction whose verdict its data contradicts; its keys are refused.
+
       - alert: SkeinShardHasNoSpare
         expr: |
           (skein_followers_acking + 1 < skein_replicas)

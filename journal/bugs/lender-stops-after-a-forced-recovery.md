@@ -1,6 +1,6 @@
 # A lender stopped after a forced recovery of its decider
 
-Status: fixed. No release had it.
+Status: fixed. No release had it. The skip described here [lost data](failover-skips-half-a-sale.md), and the lender now holds the part.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The lender skips such a part and logs that, as it does one whose vote [spans ori
 
 ## Test
 
-`a_lender_skips_a_sale_whose_predecessor_its_decider_has_lost` in `testing/sim/tests/sim/unsafe_recovery.rs`, with and without a restart of the lender.
+`a_lender_holds_a_sale_whose_predecessor_its_decider_has_lost` in `testing/sim/tests/sim/unsafe_recovery.rs`, with and without a restart of the lender.
 
 ## Cost
 

@@ -118,6 +118,8 @@ pub enum Event {
     ReadsStuck(bool),
     /// An operator has named these transactions to be skipped.
     Skip(Vec<String>),
+    /// See [`Replica::force`].
+    Force(Vec<String>),
     /// A snapshot has been installed, or its transfer has failed.
     Snapshot(Option<Checkpoint>),
     /// The spool has these blocks for a read.
@@ -153,6 +155,7 @@ impl Event {
             Self::SmallMargin(bytes) => replica.set_small_margin(bytes),
             Self::ReadsStuck(are_stuck) => replica.set_reads_stuck(are_stuck),
             Self::Skip(ids) => replica.skip(ids),
+            Self::Force(ids) => replica.force(ids),
             Self::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
             Self::Unspooled(read, blocks) => replica.command(Command::Unspooled(read, blocks)),
             Self::Prefetched(from, message) => replica.handle(Input::Message(from, message)),

@@ -43,7 +43,7 @@ use skein_storage::{DataDir, Log, Reader, Reserve, Skipped, Writer};
 use self::applier::Job;
 pub use self::host::{Event, Host, STREAM_TIMEOUT, Stream, Transfer};
 pub use self::load::load;
-pub use self::mismatch::ForceApply;
+pub use self::mismatch::{ForceApply, list_keys};
 pub use self::prefetcher::Prefetcher;
 use self::recorder::Recorder;
 use self::scanner::Scan;
@@ -131,6 +131,9 @@ impl Disk {
             .spawn(move || log_writer::run(&view, &folder, log, &save_queue, watcher.thread()))?;
         if force_apply.skipped().next().is_some() {
             node.post(Event::Skip(force_apply.skipped().map(String::from).collect()));
+        }
+        if !force_apply.words().is_empty() {
+            node.post(Event::Force(force_apply.words().to_vec()));
         }
         let (jobs, job_queue) = mpsc::channel();
         let view = store.clone();

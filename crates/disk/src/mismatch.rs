@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{self, ErrorKind::NotFound};
 use std::path::Path;
 
-use skein_data::{Answer, Applied, Part, Space, Verdict, Write};
+use skein_data::{Answer, Applied, Key, Part, Space, Verdict, Write};
 use skein_protocol::{Delivery, VerdictMismatch};
 
 /// The most keys that a message names.
@@ -36,6 +36,10 @@ impl ForceApply {
         Self(text.replace('\u{feff}', " ").split_whitespace().map(String::from).collect())
     }
 
+    pub(crate) fn words(&self) -> &[String] {
+        &self.0
+    }
+
     /// Whether it turns the check off.
     pub(crate) fn covers_all(&self) -> bool {
         self.0.iter().any(|word| word == "all")
@@ -53,7 +57,7 @@ impl ForceApply {
         self.skipped().find(|name| *name == format!("{id:?}"))?;
         // An earlier leader's vote for it is in no log.
         let name = name(delivery, "may have been acknowledged, but is rejected");
-        tracing::error!("skipped {name}; its keys here are {}", list_keys(part));
+        tracing::error!("skipped {name}; its keys here are {}", keys_of(part));
         let mut applied = Applied::skipped(proposed.own_verdict(decision).clone());
         applied.settle(part, proposed.window, &decision.verdicts);
         Some(applied.writes)
@@ -102,12 +106,17 @@ fn describe(delivery: &Delivery, part: &Part, found: &Verdict) -> String {
         Verdict::Batch(_) => "another result for one of its members".into(),
         Verdict::WrongGuess(_) => "another result of MSETNX".into(),
     };
-    let (name, keys) = (name(delivery, "did not commit"), list_keys(part));
+    let (name, keys) = (name(delivery, "did not commit"), keys_of(part));
     format!("this shard voted yes on {name}, but this replica's data gives {found}; its keys here are {keys}")
 }
 
-fn list_keys(part: &Part) -> String {
-    let mut keys: Vec<_> = part.claims().iter().map(|(key, _)| format!("{key:?}")).collect();
+fn keys_of(part: &Part) -> String {
+    list_keys(part.claims().into_iter().map(|(key, _)| key))
+}
+
+/// Names the first of them, for the log.
+pub fn list_keys(keys: impl IntoIterator<Item = Key>) -> String {
+    let mut keys: Vec<_> = keys.into_iter().map(|key| format!("{key:?}")).collect();
     if keys.len() > KEYS_NAMED {
         keys[KEYS_NAMED] = format!("and {} more", keys.len() - KEYS_NAMED);
         keys.truncate(KEYS_NAMED + 1);

@@ -171,6 +171,9 @@ pub enum Event {
     SteppedDown(Ballot),
     /// Its shard has committed to leaving out its part of a transaction of these shards, because of an unsafe recovery. This is always reported.
     Skipped(TxnId, Destinations),
+    /// As leader, it does not deliver its part of a transaction of these shards, because its data contradicts the verdict. These keys stay
+    /// locked. This is always reported.
+    Held(TxnId, Destinations, Vec<Key>),
     /// As delegate, it has sent out a request under this id.
     Multicast(TxnId, Ticket),
     /// As delegate, it has given up on this request's steps. Its further attempts only save an error, at this key's shard.

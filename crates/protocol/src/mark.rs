@@ -55,6 +55,8 @@ marks! {
     ReturnedLead,
     /// A leader transferred its leadership because another shard could reach only a follower.
     GaveWayToComplaint,
+    /// A leader transferred its leadership because its data contradicted a verdict.
+    LeaderContradicted,
     /// A replica learned that a peer's server has been replaced.
     SuccessorMet,
     /// A learner began to take its predecessor's place.

@@ -45,6 +45,8 @@ pub struct Settings {
     pub id_salt: u64,
     /// See [`Replica::skip`](crate::Replica::skip).
     pub skipped: Vec<String>,
+    /// See [`Replica::force`](crate::Replica::force).
+    pub forced: Vec<String>,
     /// Whether the founding shards serve no key before a restore has filled them.
     pub awaits_restore: bool,
     /// Whether any two nodes of the cluster have the same host.
@@ -92,6 +94,7 @@ impl Settings {
             has_risen: false,
             id_salt: 0,
             skipped: Vec::new(),
+            forced: Vec::new(),
             awaits_restore: false,
             shares_hosts: true,
             geography: Default::default(),

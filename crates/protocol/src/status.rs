@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Ballot, DiskLoss, History, Index, LearnerState, LogRegression, NodeId, Origin, Role};
+use crate::{Ballot, DiskLoss, History, Index, LearnerState, LogRegression, NodeId, Origin, Role, TxnId};
 
 /// A summary of a replica's state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,6 +53,8 @@ pub struct Status {
     pub applied_index: Index,
     /// Transactions proposed in its log that have not ended.
     pub open_transactions: usize,
+    /// Those that it [holds](crate::Event::Held) as leader.
+    pub held: Vec<TxnId>,
     /// Ended transactions that it has not yet forgotten.
     pub remembered_transactions: usize,
     /// Requests that it works on as a delegate.

@@ -21,11 +21,13 @@ pub enum TransferReason {
     PreferredLeader,
     /// Another shard reaches a follower, but not the leader.
     Unreachable,
+    /// Its data contradicts a verdict.
+    Contradicted,
 }
 
 impl TransferReason {
     /// Every reason, in order, with the mark that counts it.
-    pub const MARKS: [(Self, Mark); 8] = [
+    pub const MARKS: [(Self, Mark); 9] = [
         (Self::Leaving, Mark::LeaderLeft),
         (Self::HungLog, Mark::LeaderLogHung),
         (Self::StuckStore, Mark::LeaderStoreStuck),
@@ -34,5 +36,6 @@ impl TransferReason {
         (Self::SlowMachine, Mark::Starved),
         (Self::PreferredLeader, Mark::ReturnedLead),
         (Self::Unreachable, Mark::GaveWayToComplaint),
+        (Self::Contradicted, Mark::LeaderContradicted),
     ];
 }

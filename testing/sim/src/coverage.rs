@@ -219,7 +219,9 @@ impl Coverage {
     pub fn unreached(&self) -> Vec<String> {
         let is_owed = |title| self.storage.is_empty() || title == FAULTS || self.storage.contains_key(title);
         let all = self.groups().filter(|&(title, _)| is_owed(title)).flat_map(|(_, counts)| counts);
-        all.filter(|(_, count)| *count == 0).map(|(name, _)| name).collect()
+        // A run that gets there has broken an invariant.
+        let forbidden = format!("{:?}", Mark::LeaderContradicted);
+        all.filter(|(name, count)| *count == 0 && *name != forbidden).map(|(name, _)| name).collect()
     }
 }
 

@@ -3,6 +3,7 @@
 mod backups;
 mod client;
 mod logs;
+mod mismatch;
 mod transfers;
 mod workload;
 
@@ -44,8 +45,13 @@ struct Options {
 /// Fills a cluster and ends it. Returns what its clients know, and a description of its logs.
 type Scenario = fn(&Site) -> Result<(Expected, String)>;
 
-const SCENARIOS: [(&str, Scenario); 4] =
-    [("killed", killed), ("stopped", stopped), ("flushed", flushed), ("backed-up", backups::backed_up)];
+const SCENARIOS: [(&str, Scenario); 5] = [
+    ("killed", killed),
+    ("stopped", stopped),
+    ("flushed", flushed),
+    ("backed-up", backups::backed_up),
+    ("mismatched", mismatched),
+];
 
 struct Site {
     level: Level,
@@ -122,6 +128,10 @@ fn killed(site: &Site) -> Result<(Expected, String)> {
     let logs = logs::Logs::read(&cluster)?;
     let contents = logs.describe_operations(site.level)? + &logs.describe_open(&expected)?;
     Ok((expected, contents))
+}
+
+fn mismatched(site: &Site) -> Result<(Expected, String)> {
+    mismatch::sell_until_stopped(&site.restart(LOGGING, Duration::from_millis(2))?)
 }
 
 /// A flush that is replayed leaves nothing of the tables, so it has a fixture of its own.

@@ -301,3 +301,43 @@ fn an_open_transaction_that_panics_at_each_leader_is_voted_down() {
     assert!(SHARD_0.iter().all(|id| !cluster.log(id).contains("which did not commit")));
     sales.check();
 }
+
+impl Sales {
+    /// A sale has been acknowledged, and shard 0 has died before its followers heard of the outcome. Their stores then lose the seat.
+    /// `None` if they have heard after all, because this thread was held up.
+    fn with_held_sale() -> Option<(Self, String)> {
+        let cluster = Cluster::start_like(Spec { delay: Some(5 * DELAY), ..Spec::default() }, 2);
+        let (seats, wallet) = (["seat1", "seat2"].map(|name| cluster.key(0, name)), cluster.key(1, "wallet"));
+        let sales = Self { cluster, seats, wallet };
+        let (cluster, [leader, one, other]) = (&sales.cluster, sales.cluster.replicas(0));
+        sales.sell(&sales.seats[0]);
+        cluster.fault(Fault::Kill, &leader);
+        let sold =
+            Record { value: Value::String("bob".into()), version: Version::default(), deadline_ms: None };
+        sales.edit_stores(&SHARD_0, |_| vec![(Key::data(sales.seats[0].clone()), Some(sold.clone()))]);
+        [&one, &other].into_iter().for_each(|id| drop(cluster.local.fault(Fault::Restart, id)));
+        let logs = || cluster.log(&one) + &cluster.log(&other);
+        eventually("the sale to be met", || {
+            ["holds transaction", "It has stopped"].iter().any(|it| logs().contains(it))
+        });
+        let id = logs().split_once("holds transaction ")?.1.split([' ', ',']).next()?.to_owned();
+        cluster.fault(Fault::Restart, &leader);
+        Some((sales, id))
+    }
+}
+
+#[test]
+fn a_sale_that_a_new_leader_contradicts_is_held_until_it_is_forced() {
+    let (sales, id) = (0..5).find_map(|_| Sales::with_held_sale()).expect("the shard has stopped each time");
+    let (cluster, seat) = (&sales.cluster, &sales.seats[0]);
+    let held = || SHARD_0.map(|id| cluster.metric(id, "skein_held_transactions", |_| true));
+    eventually("the alert's metric", || held().contains(&1));
+    assert_eq!(cluster.ask("s1a", &[format!("GET {}", sales.seats[1])]), Reply::Null);
+    let refusal = cluster.connect("s1a").pipeline(&[format!("GET {seat}")]).unwrap();
+    assert!(matches!(&refusal[..], [Reply::Error(text)] if text.starts_with("REFUSED")), "{refusal:?}");
+    sales.force_apply(&id);
+    restart_all(cluster);
+    assert_eq!(cluster.ask("s1a", &[format!("GET {seat}")]), text("ann"));
+    assert_eq!(cluster.ask("s1a", &[format!("GET {}", sales.wallet)]), text(-1));
+    assert_eq!(held(), [0; 3]);
+}

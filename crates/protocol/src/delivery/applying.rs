@@ -18,7 +18,7 @@ use crate::{Checkpoint, Delivery, Effect, Event, Index, Limits, Position, TimeRe
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LoggedEntries {
     entries: VecDeque<(Position, Entry)>,
-    /// The leader has delivered a part whose vote its data does not bear out. From then on, its store checks every vote again.
+    /// The leader has been forced to deliver a part whose vote its data does not bear out. From then on, its store checks every vote again.
     pub(super) has_doubts: bool,
 }
 

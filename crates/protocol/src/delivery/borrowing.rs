@@ -6,16 +6,16 @@
 //! Nothing here is logged. A chain ends with this leader, or if a script in it is abandoned or gets a vote here. The next script
 //! then waits for the loan that its lender makes when that one has ended.
 //!
-//! A forced recovery of the decider can lose a script whose follower's outcome has got out. The lender then has a **gap**, after which
-//! that outcome may not fit its data. It skips such a part, as it would one whose vote spans origins.
+//! A forced recovery of the decider can lose a script whose follower's outcome has got out. That outcome may then not fit the lender's data,
+//! and the lender [holds](super::holding) the part.
 
 use std::collections::BTreeMap;
 
 use skein_data::{Key, Map, Space, Write};
 
+use super::OpenTxns;
 use super::lending::size_bytes;
 use super::settled::Settled;
-use super::{Open, OpenTxns};
 use crate::context::Context;
 use crate::{Loan, TxnId};
 
@@ -29,8 +29,6 @@ pub(super) struct Chains {
     by_key: BTreeMap<Key, Chain>,
     /// For an open script, those whose loans name it.
     followers: Map<TxnId, Vec<TxnId>>,
-    /// When a script that this leader has lent for last ended otherwise than its decider may once have decided.
-    gap_us: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -97,16 +95,6 @@ impl Chains {
             }
         }
         self.followers.remove(&id).unwrap_or_default()
-    }
-
-    pub fn note_gap(&mut self, ended: &Open, cx: &Context) {
-        self.gap_us = ended.loan.as_ref().map(|_| cx.now_us).or(self.gap_us);
-    }
-
-    /// A new leader does not know what its predecessor has lent, nor behind what.
-    pub fn may_follow_gap(&self, open: &Open) -> bool {
-        open.part.is_lendable()
-            && (open.progress.is_inherited() || self.gap_us >= Some(open.timers.opened_us))
     }
 
     pub fn sweep(&mut self, open: &OpenTxns, cx: &mut Context) {

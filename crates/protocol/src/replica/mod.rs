@@ -213,6 +213,12 @@ impl Replica {
         self.cx.settings.skipped = ids;
     }
 
+    /// Has it deliver the transactions with these ids, or `all`, although its data contradicts their verdicts. Every store of the shard must
+    /// be forced past them too. That can break the promises, so only an operator may ask for it.
+    pub fn force(&mut self, ids: Vec<String>) {
+        self.cx.settings.forced = ids;
+    }
+
     /// Whether most of its shard's disks are full.
     pub fn is_shard_full(&self) -> bool {
         self.group.full_disks.is_shard_full(&self.cx)
@@ -431,6 +437,7 @@ impl Replica {
             committed: self.group.committed_history(),
             applied_index: self.apply_queue.applied(),
             open_transactions: self.apply_queue.txn_table().open.len(),
+            held: self.scheduler.iter().flat_map(|scheduler| scheduler.held.ids()).collect(),
             remembered_transactions: self.apply_queue.txn_table().ended.len(),
             requests: self.delegate.requests(),
             round_trip_us: self.cx.round_trip_us(),

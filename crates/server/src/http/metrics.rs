@@ -53,6 +53,7 @@ impl Collector for Metrics {
         let store = node.store_status().unwrap_or_default();
         for (name, help, value) in gauges(node, &self.1, &status, &report, &clients, &peers)
             .into_iter()
+            .chain(transaction_gauges(&status, &report))
             .chain(rollback_gauges(&status))
             .chain(store_gauges(&store))
         {
@@ -248,17 +249,6 @@ fn gauges(
         ),
         ("skein_damaged_tables", "Tables that are damaged and not yet replaced.", report.damaged_tables),
         (
-            "skein_open_transactions",
-            "Transactions that are proposed and not yet decided.",
-            status.open_transactions as u64,
-        ),
-        ("skein_stuck_transactions", "Transactions in flight for more than a second.", report.stuck_count),
-        (
-            "skein_retained_transactions",
-            "Finished transactions whose outcomes are still retained.",
-            status.remembered_transactions as u64,
-        ),
-        (
             "skein_reload_failed",
             "Whether the last SIGHUP found an unfit file of users or keys.",
             node.keys.as_ref().is_some_and(|keys| keys.reload_error().is_some()).into(),
@@ -266,6 +256,27 @@ fn gauges(
         ("skein_requests_in_flight", "Clients' requests not yet answered.", status.requests as u64),
         ("skein_client_connections", "Open connections from clients.", clients.connections as u64),
         ("skein_peer_connections", "Open connections with other nodes.", peers.connections as u64),
+    ]
+}
+
+fn transaction_gauges(status: &Status, report: &MonitorReport) -> [Sample; 4] {
+    [
+        (
+            "skein_open_transactions",
+            "Transactions that are proposed and not yet decided.",
+            status.open_transactions as u64,
+        ),
+        (
+            "skein_held_transactions",
+            "Transactions whose verdicts this leader's data contradicts.",
+            status.held.len() as u64,
+        ),
+        ("skein_stuck_transactions", "Transactions in flight for more than a second.", report.stuck_count),
+        (
+            "skein_retained_transactions",
+            "Finished transactions whose outcomes are still retained.",
+            status.remembered_transactions as u64,
+        ),
     ]
 }
 

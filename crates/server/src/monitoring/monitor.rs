@@ -191,6 +191,10 @@ fn of_shard(node: &Observer, report: &MonitorReport) -> Vec<Warning> {
     {
         note("log_regressed", regression.to_string());
     }
+    if let Some(id) = node.stats.loop_stats.lock().status.as_ref().and_then(|status| status.held.first()) {
+        let advice = "its keys stay locked; see docs/verdict-mismatch.md";
+        note("held", format!("holds transaction {id:?}, whose verdict its data contradicts; {advice}"));
+    }
     let names = |is_bad: fn(&Follower) -> bool| {
         let bad = report.followers.iter().filter(|follower| is_bad(follower));
         bad.map(|follower| follower.id.as_str()).reduce(|_, _| "several followers")

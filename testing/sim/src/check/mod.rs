@@ -281,10 +281,10 @@ impl Checkers {
                 self.history.on_ran_ahead(*id, *timestamp);
                 Ok(())
             }
-            // No simulated fault makes an unsafe recovery lose a commit, so nothing may be skipped.
-            Event::Skipped(id, _) => Err(Violation {
+            // No simulated fault makes an unsafe recovery lose a commit, so no verdict may be contradicted.
+            Event::Skipped(id, _) | Event::Held(id, ..) => Err(Violation {
                 invariant: Invariant::StableVerdicts,
-                evidence: format!("{node:?} has skipped {id:?}"),
+                evidence: format!("{node:?} holds or skips {id:?}, whose verdict its data contradicts"),
             }),
             Event::Recovered
             | Event::DiskLoss(_)

@@ -229,6 +229,7 @@ pub(super) fn event(event: &Event) -> String {
         Event::Failing(ticket, key) => format!("has #{ticket} fail at {key:?}"),
         Event::TookKeys(id, keys) => format!("gives {id:?} {} more keys", keys.len()),
         Event::Skipped(id, _) => format!("skips {id:?}"),
+        Event::Held(id, ..) => format!("holds {id:?}"),
         Event::Delivered(id, timestamp) => format!("delivers {id:?} at {timestamp:?}"),
     }
 }

@@ -41,6 +41,7 @@ mod handover;
 mod headcounts;
 mod heirs;
 mod histories;
+mod holding;
 mod hot_accounts;
 mod hot_sales;
 mod idle;

@@ -38,6 +38,11 @@ pub struct UncheckedCluster {
     pub isolated: BTreeSet<NodeId>,
     /// Says which messages are lost.
     pub loses: fn(&Message) -> bool,
+    /// Changes each message on its way.
+    pub alters: fn(&mut Message),
+    /// Whether the stores are forced past mismatches, and how often one has been.
+    pub forces: bool,
+    pub forced: usize,
     /// So many of the next copies of a snapshot fail.
     pub failing_snapshots: u32,
     now_us: u64,
@@ -63,6 +68,9 @@ impl UncheckedCluster {
             in_flight,
             isolated,
             loses: |_| false,
+            alters: |_| (),
+            forces: false,
+            forced: 0,
             failing_snapshots,
             now_us,
             wall_us,
@@ -188,7 +196,8 @@ impl UncheckedCluster {
     pub fn run(&mut self, milliseconds: u64) {
         for _ in 0..milliseconds {
             self.now_us += 1_000;
-            for (from, to, message) in std::mem::take(&mut self.in_flight) {
+            for (from, to, mut message) in std::mem::take(&mut self.in_flight) {
+                (self.alters)(&mut message);
                 if !self.isolated.contains(&from) && !self.isolated.contains(&to) && !(self.loses)(&message) {
                     self.replica(to).handle(Input::Message(from, message));
                 }
@@ -232,7 +241,11 @@ impl UncheckedCluster {
                 }
                 Effect::Apply { index, deliveries, .. } => {
                     for delivery in deliveries {
-                        store.write(delivery.apply(store).expect("no replica stops"));
+                        store.write(delivery.apply(store).unwrap_or_else(|mismatch| {
+                            assert!(self.forces, "a replica stops");
+                            self.forced += usize::from(!delivery.is_certified);
+                            mismatch.forced_writes
+                        }));
                     }
                     replica.handle_applied(index);
                 }

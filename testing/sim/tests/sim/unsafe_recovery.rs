@@ -4,8 +4,8 @@
 
 use skein_commands::script::rerun;
 use skein_data::script::{ScriptRun, Source, give_endings_to_decider};
-use skein_data::{Answer, Key, Op, Output, Record, ShardTime, SlotMap, Step, Transaction, Value};
-use skein_protocol::{Event, Evidence, Message, NodeId, Outcome, Prepared, Settings, Stored};
+use skein_data::{Answer, Key, Op, Record, ShardTime, SlotMap, Step, Transaction, Value};
+use skein_protocol::{Evidence, Message, NodeId, Outcome, Prepared, Settings, Stored};
 
 use crate::pair::Pair;
 use crate::unchecked::{UncheckedCluster, key};
@@ -74,7 +74,7 @@ impl Source for Empty {
 }
 
 /// The first run of a sale that shard 0 decides, with a leg on shard 1 and a payment on shard 2.
-fn journey(slots: &SlotMap) -> Prepared {
+pub fn journey(slots: &SlotMap) -> Prepared {
     let source = "redis.call('ADD', KEYS[3], 1) return redis.call('INCRBY', KEYS[1], 1) + redis.call('INCRBY', KEYS[2], 1)";
     let keys = [0, 1, 2].map(|shard| key(slots, shard));
     let step = Step { position: 0, key: Key::data(""), op: skein_sim::eval(source, &keys, &[], true) };
@@ -92,7 +92,7 @@ fn journey(slots: &SlotMap) -> Prepared {
 
 /// Only the second of two sales has new steps. Its outcome gets out, and then the decider loses both.
 #[test]
-fn a_lender_skips_a_sale_whose_predecessor_its_decider_has_lost() {
+fn a_lender_holds_a_sale_whose_predecessor_its_decider_has_lost() {
     for lender_restarts in [false, true] {
         let settings = Settings { run_scripts: Some(rerun), ..Settings::new(SlotMap::even(3), 1) };
         let (slots, mut cluster) = (settings.slots.clone(), UncheckedCluster::new(settings));
@@ -114,9 +114,12 @@ fn a_lender_skips_a_sale_whose_predecessor_its_decider_has_lost() {
         cluster.start_on(decider, old);
         cluster.replica(decider).unsafe_recover(2, Default::default());
         cluster.run(5_000);
-        let skipped =
-            cluster.events(lender).iter().filter(|event| matches!(event, Event::Skipped(..))).count();
-        let leg = cluster.ask(lender, &[1], Op::Get, 100);
-        assert_eq!((skipped, leg), (1, Some(Answer::Committed(vec![(0, Output::Nil)]))), "{lender_restarts}");
+        let [id] = cluster.status(lender).held[..] else { panic!("nothing is held") };
+        assert_eq!(cluster.ask(lender, &[1], Op::Get, 5_000), None);
+        cluster.forces = true;
+        cluster.restart(lender);
+        cluster.replica(lender).force(vec![format!("{id:?}")]);
+        cluster.run(5_000);
+        assert!(cluster.status(lender).held.is_empty() && cluster.ask(lender, &[1], Op::Get, 100).is_some());
     }
 }

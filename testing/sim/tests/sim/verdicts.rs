@@ -162,7 +162,7 @@ fn a_successor_that_has_only_the_new_steps_of_a_script_votes_on_them() -> TestRe
     ensure(halves > 0, halves)
 }
 
-/// A replica that has lost a key meets a committed sale that requires it: as a follower, or as a new leader that delivers it.
+/// A replica that has lost a key meets a committed sale that requires it: as a follower, or as a new leader, which first holds it and gives way.
 #[test]
 fn a_replica_with_other_data_stops_at_a_vote_also_if_it_leads() -> TestResult {
     for takes_over in [false, true] {
@@ -178,9 +178,16 @@ fn a_replica_with_other_data_stops_at_a_vote_also_if_it_leads() -> TestResult {
         if takes_over {
             cluster.world.crash(leader, 10_000 * DELAY_US);
         }
+        if takes_over {
+            let hold = cluster.run(1_000 * DELAY_US).err().ok_or("nothing is held")?.to_string();
+            ensure(hold.contains("s0b holds") && cluster.world.leader(0) == Some(damaged), hold)?;
+        }
         let stop = cluster.run(1_000 * DELAY_US).err().ok_or("no replica has stopped")?.to_string();
         ensure(stop.contains("but s0b finds No"), stop)?;
-        ensure((cluster.world.leader(0) == Some(damaged)) == takes_over, cluster.world.leader(0))?;
+        ensure(
+            cluster.world.leader(0) == Some(if takes_over { other } else { leader }),
+            cluster.world.leader(0),
+        )?;
     }
     Ok(())
 }
