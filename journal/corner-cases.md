@@ -197,6 +197,7 @@ A shard with a disk under 1 GiB refuses any transaction that needs over a sixtee
 
 ### Feeds, backups and imports
 
+- The feed names the last fields of a hash in an `hdel` before its `del`, up to about half a million in one line. A hash that is overwritten just after its end gets only the `del`.
 - A line of the feed that copies a stream adds and removes a stand-in for each deleted pending entry.
 - No Redis command makes a deleted entry pending. So an `XGROUP RESTORE` that does, as in an import, appears in the feed as a `del` and a copy of the whole stream.
   If that is more than one transaction may read, or no entry can have had the id, the `op` is `xgroup restore`.

@@ -125,6 +125,7 @@ impl Serialize for Item<'_> {
             }
             EditOp::Flush => map.serialize_entry("op", "flushdb")?,
             EditOp::Delete => map.serialize_entry("op", "del")?,
+            EditOp::Command { name, .. } if **name == *b"del" => map.serialize_entry("op", "del")?,
             EditOp::Command { name, args } => {
                 map.serialize_entry("op", &Text(name))?;
                 map.serialize_entry("args", &Vec::from_iter(args.iter().map(|arg| Text(arg))))?;

@@ -77,10 +77,13 @@ impl Change {
         2 * self.reply.len() + size_of_val(&self.names[..])
     }
 
-    /// Those of its channels, in order.
+    /// Those of its channels, in order and without overlaps.
     pub fn slots(&self) -> Vec<RangeInclusive<u16>> {
         let bounds = BTreeSet::from_iter(self.names.iter().map(|name| self.kind.slots(name).into_inner()));
-        bounds.into_iter().map(|(first, last)| first..=last).collect()
+        // A name stands for one slot, or for all.
+        let widest = bounds.iter().find(|(first, last)| first < last);
+        let needed = bounds.iter().filter(|&own| widest.is_none_or(|all| all == own));
+        needed.map(|&(first, last)| first..=last).collect()
     }
 }
 

@@ -7,7 +7,10 @@ mod commands;
 mod edits;
 mod groups;
 mod pending;
+pub(crate) mod rerun;
 mod selects;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 
@@ -48,7 +51,7 @@ pub struct Change {
 /// One thing that a transaction has done to a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edit {
-    /// Which member of a batch has done it, or else 0. An [expiry](Self::is_expiry) has a number that no member has.
+    /// Which member of a batch has done it, or else 0. A transaction that only expires keys has a number that no member has.
     pub member: u16,
     /// Orders a member's edits on different shards.
     pub position: u32,
@@ -76,6 +79,8 @@ pub enum EditOp {
     /// The key is gone: it was deleted, has lost its last element, or has expired.
     Delete,
     /// A Redis command on a collection or its deadline. It involves no chance and no clock.
+    ///
+    /// A `del` is the [expiry](Edit::is_expiry) of a key of any type, which the transaction goes on to replace.
     Command {
         /// Its name, in lower case. A subcommand, which stands before the key, follows after a space.
         name: Blob,
@@ -91,7 +96,7 @@ impl Edit {
 
     /// Whether it removes a key, or some of its fields, because their time is up.
     pub fn is_expiry(&self) -> bool {
-        self.member == Self::EXPIRY
+        self.member == Self::EXPIRY || self.op == EditOp::replaced()
     }
 
     /// Its key, with the database.
@@ -101,6 +106,11 @@ impl Edit {
 }
 
 impl EditOp {
+    /// The expiry of a key that the next edit replaces. It keeps that edit's member, since readers sort by members.
+    fn replaced() -> Self {
+        Self::command("del", [])
+    }
+
     fn command(name: &str, args: impl IntoIterator<Item = Blob>) -> Self {
         Self::Command { name: name.into(), args: args.into_iter().collect() }
     }

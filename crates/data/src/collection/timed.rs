@@ -27,6 +27,9 @@ const WORK_BYTES: usize = 1 << 10;
 /// it would fail for ever.
 const REMOVAL_COST_BYTES: u64 = 4 << 20;
 
+/// A hash of any size ends in one step, but a change must fit in its reader's memory. This is over half a million fields.
+const NAMED_BYTES: usize = 32 << 20;
+
 /// These sort as the times do.
 fn time_bytes(time: i64) -> [u8; TIME_BYTES] {
     (time ^ i64::MIN).to_be_bytes()
@@ -130,6 +133,23 @@ impl Executor<'_> {
         // If more are due at the same time, the entry that has just been removed is needed again.
         self.reschedule(key, None, new_ms);
         Ok((names, new_ms.is_some_and(|new_ms| new_ms <= self.time.now_ms)))
+    }
+
+    /// The names of a hash's fields that have deadlines, the earliest first. They count as output, up to [`NAMED_BYTES`].
+    pub(crate) fn timed_names(&mut self, key: &Key, hash: &Record) -> Result<Vec<Blob>> {
+        let mut names = Vec::new();
+        on_hash(self, key, Some(hash), |open| {
+            open.hash.visit_items(0..open.timed_fields(), false, |hash, _, item| {
+                if hash.executor.output_bytes >= NAMED_BYTES {
+                    return Ok(ControlFlow::Break(()));
+                }
+                let name = Blob::from(&hash.open_item(item)?[1 + TIME_BYTES..]);
+                hash.executor.output_bytes += size_of::<Blob>() + name.len();
+                names.push(name);
+                Ok(ControlFlow::Continue(()))
+            })
+        })?;
+        Ok(names)
     }
 }
 

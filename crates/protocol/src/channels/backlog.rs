@@ -24,11 +24,28 @@ pub(crate) struct Backlog {
 struct Kept {
     index: Index,
     messages: Vec<Publication>,
+    /// Each message's slot and place, sorted. A node may poll for a thousand ranges.
+    by_slot: Vec<(u16, u32)>,
     /// The slots that have come or gone.
     flips: Vec<SlotRange>,
 }
 
 impl Kept {
+    fn new(index: Index, messages: Vec<Publication>, flips: Vec<SlotRange>) -> Self {
+        let mut by_slot = Vec::from_iter(messages.iter().zip(0..).map(|(message, at)| (message.slot(), at)));
+        by_slot.sort_unstable();
+        Self { index, messages, by_slot, flips }
+    }
+
+    /// In the order of the log.
+    fn messages_in(&self, range: SlotRange) -> impl Iterator<Item = &Publication> {
+        let later = &self.by_slot[self.by_slot.partition_point(|&(slot, _)| slot < range.first)..];
+        let own = later.iter().take_while(|&&(slot, _)| slot <= range.last);
+        let mut places = Vec::from_iter(own.map(|&(_, at)| at as usize));
+        places.sort_unstable();
+        places.into_iter().map(|at| &self.messages[at])
+    }
+
     fn size_bytes(&self) -> usize {
         size_of::<Self>() + self.messages.iter().map(Publication::size_bytes).sum::<usize>()
     }
@@ -52,7 +69,7 @@ impl Backlog {
         while let Some(oldest) = self.blocks.pop_front_if(|_| self.bytes > KEPT_BYTES) {
             (self.start, self.bytes) = (oldest.index, self.bytes - oldest.size_bytes());
         }
-        let kept = Kept { index, messages, flips };
+        let kept = Kept::new(index, messages, flips);
         self.bytes += kept.size_bytes();
         self.blocks.push_back(kept);
     }
@@ -96,8 +113,8 @@ impl Backlog {
         };
         let (mut messages, mut bytes) = (Vec::new(), 0);
         for kept in self.blocks.range(self.blocks.partition_point(|kept| kept.index <= after)..) {
-            let wanted = kept.messages.iter().filter(|message| range.slots().contains(&message.slot()));
-            messages.extend(wanted.inspect(|message| bytes += message.size_bytes()).cloned());
+            messages
+                .extend(kept.messages_in(range).inspect(|message| bytes += message.size_bytes()).cloned());
             answer.gone = departures(range, &kept.flips);
             if bytes >= ANSWER_BYTES || !answer.gone.is_empty() {
                 (answer.next, answer.is_current) = (Bookmark::After(cx.origin(), kept.index), false);

@@ -68,6 +68,14 @@ fn a_subscriber_hears_of_each_shards_keys_once_through_a_failover_and_a_move() -
 }
 
 #[test]
+fn an_ordinary_channel_in_the_same_command_hides_no_shards_events() -> TestResult {
+    let mut stage = Stage::new()?;
+    let subscriber = stage.send("admin", "SUBSCRIBE __keyevent@0__:del b")?;
+    stage.send("admin", "MSET {a} 1 {b} 1 {c} 1 ; DEL {a} {b} {c}")?;
+    stage.expect(subscriber, &["__keyevent@0__:del {a}", "__keyevent@0__:del {b}", "__keyevent@0__:del {c}"])
+}
+
+#[test]
 fn a_key_that_is_deleted_while_its_slot_is_copied_is_announced_once() -> TestResult {
     let mut stage = Stage::new()?;
     let subscriber = stage.send("admin", "SUBSCRIBE __keyevent@0__:del")?;

@@ -1,0 +1,87 @@
+//! Running a decided part a second time, step by step, to see what it has done. The feed and keyspace events both do that.
+
+use smallvec::{SmallVec, smallvec};
+
+use crate::executor::Executor;
+use crate::expiry::Expired;
+use crate::{Budget, Cost, ExpiryOp, Key, Op, Output, Part, Space, Step, StepError};
+use crate::{Timestamp, TokenWindow, Verdict, View};
+
+/// Tells which steps of a part take effect and may write.
+pub(crate) struct Writers<'a> {
+    is_batch: bool,
+    /// For each member.
+    applied: SmallVec<[bool; 16]>,
+    verdicts: &'a [Verdict],
+}
+
+impl<'a> Writers<'a> {
+    pub fn of(part: &Part, verdicts: &'a [Verdict]) -> Self {
+        let is_batch = part.is_batch();
+        let applied = match is_batch {
+            true => Verdict::by_member(verdicts).iter().map(|own| Verdict::are_applied(own)).collect(),
+            false => smallvec![Verdict::are_applied(verdicts)],
+        };
+        Self { is_batch, applied, verdicts }
+    }
+
+    pub fn member(&self, step: &Step) -> u16 {
+        if self.is_batch { step.member() as u16 } else { 0 }
+    }
+
+    #[inline]
+    pub fn includes(&self, step: &Step) -> bool {
+        (step.op.writes() || matches!(step.op, Op::Msetnx(_)))
+            && !matches!(step.op, Op::Token(_))
+            && self.applied.get(usize::from(self.member(step))) == Some(&true)
+            && !self.was_skipped(step)
+    }
+
+    /// Whether it is an expiry that its transaction had no room for.
+    fn was_skipped(&self, step: &Step) -> bool {
+        let has_nil = |verdict: &Verdict| {
+            let Verdict::Yes(outputs) = verdict else { return false };
+            let found = outputs.binary_search_by_key(&step.position, |(position, _)| *position);
+            found.is_ok_and(|at| outputs[at].1 == Output::Nil)
+        };
+        expires(step).is_some() && self.verdicts.iter().any(has_nil)
+    }
+}
+
+/// The deadline for which the step expires its key, if it does.
+pub(crate) fn expires(step: &Step) -> Option<u64> {
+    if let Some(&ExpiryOp::Expire(deadline_ms)) = step.expiry_op() { Some(deadline_ms) } else { None }
+}
+
+impl<'a> Executor<'a> {
+    /// It is exhausted only if the view gives up.
+    pub(crate) fn for_rerun(
+        part: &Part,
+        (window, timestamp): (TokenWindow, Timestamp),
+        view: &'a dyn View,
+    ) -> Self {
+        let budget = Budget { limit_bytes: u64::MAX, allowance_bytes: u64::MAX };
+        let mut executor = Executor::new(view, timestamp, window.time(), budget);
+        executor.guess_check.is_whole = part.output_quota_bytes.is_none();
+        executor
+    }
+
+    /// Has `run` take a step on `key`. Also returns the expiry that the step has forestalled, by blindly replacing a key that had ended.
+    pub(crate) fn overwriting<T>(
+        &mut self,
+        key: &Key,
+        run: impl FnOnce(&mut Self) -> Result<T, StepError>,
+    ) -> Result<(Expired, T), StepError> {
+        let mut ended = Expired::Nothing;
+        if key.space == Space::Data && self.written.get(key).is_none() && !self.flushed.contains(key.database)
+        {
+            // No cost limit has bounded these records, so the executor must not keep them.
+            let old = self.view.try_get(key);
+            self.is_exhausted |= old.is_none();
+            self.charge(Cost::of(key, old.iter().flatten().next()).bytes)?;
+            ended = old.flatten().map_or(ended, |old| Expired::of_whole(&old, self.time.now_ms));
+        }
+        let done = run(self)?;
+        Ok((if self.written.get(key).is_some() { ended } else { Expired::Nothing }, done))
+    }
+}
