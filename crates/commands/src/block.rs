@@ -26,6 +26,8 @@ const USUAL_COMMANDS: usize = 10;
 
 pub(crate) struct Block {
     plan: Box<Plan>,
+    /// That of the next command. The conditions of `EXEC` are tested before any command, and so in the plan's own.
+    selected: Database,
     queued: Vec<Queued>,
     /// Each begins with its name.
     deferred: VecDeque<Box<[Blob]>>,
@@ -41,6 +43,7 @@ impl Block {
         let (plan, queued) = (Plan::for_block(database, USUAL_COMMANDS), Vec::with_capacity(USUAL_COMMANDS));
         Self {
             plan: Box::new(plan),
+            selected: database,
             queued,
             deferred: VecDeque::new(),
             deferred_bytes: 0,
@@ -55,7 +58,7 @@ impl Block {
 
     /// That of its next command, unless a deferred `SELECT` may change it.
     pub fn database(&self) -> Option<Database> {
-        self.deferred.iter().all(|words| *words[0] != *b"select").then_some(self.plan.database)
+        self.deferred.iter().all(|words| *words[0] != *b"select").then_some(self.selected)
     }
 
     pub fn has_token(&self) -> bool {
@@ -95,6 +98,17 @@ impl Block {
         self.plan_next(plan);
     }
 
+    /// Queues a `SELECT`. `plan` may choose the database of the commands that follow.
+    pub fn queue_select(
+        &mut self,
+        args: Args,
+        plan: impl FnOnce(&mut Plan, &mut Database) -> Result<Shape, Error>,
+    ) {
+        let mut selected = self.selected;
+        self.queue("select", args, |own| plan(own, &mut selected));
+        self.selected = selected;
+    }
+
     /// Queues a command that the node answers by itself. A token does not save such a reply, so under one it must follow
     /// from the command's words.
     pub fn queue_local(&mut self, name: &str, args: Args, answer: impl FnOnce() -> Result<Vec<u8>, Error>) {
@@ -127,7 +141,7 @@ impl Block {
     fn plan_next(&mut self, plan: impl FnOnce(&mut Plan) -> Result<Shape, Error>) {
         let first_step = self.plan.steps().len();
         let planned = if self.queued.len() < MAX_STEPS {
-            plan(&mut self.plan)
+            self.plan.in_database(self.selected, plan)
         } else {
             Err(Error::TransactionTooLarge)
         };

@@ -502,7 +502,7 @@ impl Interpreter {
             }),
             Action::Control(Control::Unwatch) => block.queue(command.name, args, |_| Ok(Shape::Ok)),
             Action::Control(Control::Time) => block.queue_time(),
-            Action::Control(Control::Select) => block.queue(command.name, args, |plan| {
+            Action::Control(Control::Select) => block.queue_select(args, |plan, selected| {
                 let database = match parse_database(args[0], node) {
                     Err(Error::Refused(_)) => {
                         plan.is_incomplete = true;
@@ -511,8 +511,8 @@ impl Interpreter {
                     parsed => parsed?,
                 };
                 // What follows an `ASYNC` block does not wait for it, and so must not depend on it.
-                let is_lasting = self.tag.is_none() && database != plan.database;
-                plan.database = database;
+                let is_lasting = self.tag.is_none() && database != *selected;
+                *selected = database;
                 Ok(if is_lasting { Shape::Select(self.selection.pending(), database) } else { Shape::Ok })
             }),
             _ => block.queue(command.name, args, |plan| add_steps(plan, command, args, node)),

@@ -15,8 +15,8 @@ use crate::error::Error;
 #[derive(Default)]
 pub(crate) struct Plan {
     pub transaction: Transaction,
-    /// That of the keys and the token that are added next.
-    pub database: Database,
+    /// See [`Plan::database`].
+    database: Database,
     /// The plan belongs to a `MULTI` block, so a command such as `MSETNX` must not reject the whole transaction just to
     /// reply 0.
     pub is_block: bool,
@@ -64,6 +64,20 @@ impl Plan {
     pub fn for_block(database: Database, steps: usize) -> Self {
         let transaction = Transaction { steps: Vec::with_capacity(steps), token: None };
         Self { transaction, database, is_block: true, ..Self::default() }
+    }
+
+    /// That of the keys and the token that are added next. It is the one in which the unit began, except [within a command](Self::in_database).
+    pub fn database(&self) -> Database {
+        self.database
+    }
+
+    /// Plans one command of a block or a script, whose `SELECT` has chosen `database`. Nothing that is added later is affected.
+    #[inline]
+    pub fn in_database<T>(&mut self, database: Database, command: impl FnOnce(&mut Self) -> T) -> T {
+        let own = std::mem::replace(&mut self.database, database);
+        let planned = command(self);
+        self.database = own;
+        planned
     }
 
     /// Clears the plan for a script's next call.

@@ -50,7 +50,7 @@ pub(crate) fn plan(
         return Ok(shape);
     }
     let eval = Eval::procedure(command, args.iter().map(|word| Blob::new(word)).collect(), writes);
-    plan.push_key(plan.database.key(Blob::default()), Op::Eval(Box::new(Eval { level, ..eval })))
+    plan.push_key(plan.database().key(Blob::default()), Op::Eval(Box::new(Eval { level, ..eval })))
         .map(|()| shape)
 }
 

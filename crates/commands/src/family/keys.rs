@@ -45,7 +45,7 @@ pub fn flushall(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
 /// `FLUSHDB [ASYNC | SYNC]`
 pub fn flushdb(plan: &mut Plan, args: Args) -> Result<Shape, Error> {
     let op = if has_databases(plan, args)? { Op::FlushDatabase } else { Op::Flush };
-    plan.push_key(plan.database.all_keys(), op).map(|()| Shape::Ok)
+    plan.push_key(plan.database().all_keys(), op).map(|()| Shape::Ok)
 }
 
 /// Checks the arguments of a flush, and returns whether there are databases besides database 0.

@@ -77,7 +77,7 @@ pub fn randomkey(plan: &mut Plan, _: Args) -> Result<Shape, Error> {
 
 pub fn dbsize(plan: &mut Plan, _: Args) -> Result<Shape, Error> {
     let walk = narrow(plan, &Filter::default(), None)?.at_one_instant();
-    plan.push_key(plan.database.all_keys(), Op::Walk(Box::new(walk))).map(|()| Shape::First)
+    plan.push_key(plan.database().all_keys(), Op::Walk(Box::new(walk))).map(|()| Shape::First)
 }
 
 /// Turns the walk of a `DBSIZE` into one that finds names, and counts only the keys that `acl` lets its user read.
@@ -90,7 +90,7 @@ pub(crate) fn count_readable(walk: &mut Walk, acl: &Arc<Acl>) -> Shape {
 }
 
 fn start(plan: &mut Plan, scan: KeyScan) -> Result<Shape, Error> {
-    plan.push_key(plan.database.all_keys(), Op::Walk(Box::new(scan.walk().clone())))
+    plan.push_key(plan.database().all_keys(), Op::Walk(Box::new(scan.walk().clone())))
         .map(|()| Shape::Keys(Box::new(scan)))
 }
 
@@ -103,14 +103,14 @@ fn narrow(plan: &Plan, filter: &Filter, names_wanted: Option<u32>) -> Result<Wal
         plan.visible_shard.as_ref().map(|(shard, slots)| share(slots, *shard).into());
     let ranges = visible.as_deref().unwrap_or(std::slice::from_ref(&(0..=SLOTS - 1)));
     let first = ranges.first().map_or(0, |slots| *slots.start());
-    let (start, end) = match plan.database.slot().or_else(|| filter.only_slot()) {
+    let (start, end) = match plan.database().slot().or_else(|| filter.only_slot()) {
         None => (first, ranges.last().map_or(0, |slots| slots.end() + 1)),
         Some(slot) if ranges.iter().any(|slots| slots.contains(&slot)) => (slot, slot + 1),
         Some(_) => (first, first),
     };
     let pattern = filter.pattern.clone();
     Ok(Walk {
-        database: plan.database,
+        database: plan.database(),
         cursor: cursor_at(start),
         end: cursor_at(end),
         names_wanted,

@@ -69,7 +69,7 @@ impl Call {
 }
 
 pub fn plan(plan: &mut Plan, eval: Eval) -> Result<Shape, Error> {
-    plan.push_key(plan.database.key(Blob::default()), Op::Eval(Box::new(eval))).map(|()| Shape::Script)
+    plan.push_key(plan.database().key(Blob::default()), Op::Eval(Box::new(eval))).map(|()| Shape::Script)
 }
 
 pub fn script(Context { client, node, out, work_bytes }: &mut Context, args: Args) -> Result<(), Error> {

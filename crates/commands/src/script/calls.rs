@@ -249,17 +249,18 @@ impl<'r, 'a> Calls<'r, 'a> {
         let position = self.position();
         let Self { plan, recorder, outputs, .. } = self;
         plan.start_call();
-        (plan.level, plan.database) = (self.eval.level, self.selection.database());
+        let database = self.selection.database();
+        plan.level = self.eval.level;
         // Steps of the golden ratio keep the seeds of a script's calls far apart.
         plan.seed =
             Some(self.eval.seed.wrapping_add(u64::from(self.count).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
         outputs.clear();
-        let shape = planner(plan, args)?;
+        let shape = plan.in_database(database, |plan| planner(plan, args))?;
         self.eval.rights.acl.as_ref().map_or(Ok(()), |acl| check_steps(acl, plan.steps()))?;
         // Its client's node may never see the run that counts, so the name must go to the shard.
         if let Shape::NamedRequirement(name) = &shape {
             Error::unless_active(skein_data::Level::DATABASES, self.eval.level)?;
-            plan.push(args[0], Op::Name(Blob::clone(name)))?;
+            plan.in_database(database, |plan| plan.push(args[0], Op::Name(Blob::clone(name))))?;
         }
         if !self.clock.admits(plan.steps()) {
             return Err(Error::PttlOfTwoShards);

@@ -108,12 +108,13 @@ pub(super) fn has_items(answer: &Answer) -> bool {
 
 impl Blocked {
     pub fn new(plan: Plan, now_us: u64) -> Option<Self> {
+        let database = plan.database();
         let (planned, Waiting { timeout_ms, goal }) = (plan.transaction, *plan.waiting?);
         let look = match &goal {
             Goal::Pop { keys, .. } => {
-                transaction(keys.iter().map(|key| (plan.database.key(key.clone()), Op::Type)))
+                transaction(keys.iter().map(|key| (database.key(key.clone()), Op::Type)))
             }
-            Goal::Move(source) => transaction([(plan.database.key(source.clone()), Op::Type)].into_iter()),
+            Goal::Move(source) => transaction([(database.key(source.clone()), Op::Type)].into_iter()),
             Goal::ReadNew(group) => transaction(group_look::reads(&planned.steps, group)),
             Goal::Read { .. } => {
                 let reads = planned.steps.iter().map(|step| (step.key.clone(), step.op.clone()));
@@ -152,7 +153,7 @@ impl Blocked {
     pub fn is_like(&self, other: &Plan) -> bool {
         let (Goal::Pop { keys, pop, .. }, Some(waiting)) = (&self.goal, &other.waiting) else { return false };
         matches!(&waiting.goal, Goal::Pop { keys: others, pop: same, .. } if keys == others && pop == same)
-            && self.look.steps[0].key.database == other.database
+            && self.look.steps[0].key.database == other.database()
     }
 
     /// Must not be called while an attempt is in flight, since that may yet take something.

@@ -50,7 +50,7 @@ impl Started {
             at_us: node.unix_us(),
             waiting,
             refusal: None,
-            spares_tokenless: !plan.database.is_zero() && plan.transaction.token.is_some(),
+            spares_tokenless: !plan.database().is_zero() && plan.transaction.token.is_some(),
         }
     }
 

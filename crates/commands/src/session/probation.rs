@@ -41,5 +41,5 @@ fn shards(plan: &Plan, node: &dyn NodeInfo) -> Vec<ShardId> {
         Some(Goal::Move(source)) => std::slice::from_ref(source),
         _ => return shards_of(plan, node.slot_map()),
     };
-    keys.iter().map(|key| node.slot_map().shard_of(&plan.database.key(key.clone()))).collect()
+    keys.iter().map(|key| node.slot_map().shard_of(&plan.database().key(key.clone()))).collect()
 }
