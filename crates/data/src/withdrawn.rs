@@ -55,6 +55,19 @@ impl Sharing {
         }))
     }
 
+    /// Where the units of a transaction begin, given the sharing of each part. Those of one that is not loose count as one.
+    pub fn starts_of<'a>(all: impl IntoIterator<Item = &'a Self>) -> Vec<u32> {
+        let starts = all.into_iter().flat_map(Self::starts);
+        Vec::from_iter(BTreeSet::from_iter(starts.chain([0])))
+    }
+
+    /// Whether the `parts` of a later run have the spans that `all` shards were told, and by which any may have withdrawn already.
+    ///
+    /// One shard cannot tell by its own. A unit that only read and now writes joins its reads on other shards to that write.
+    pub fn hold_for(all: &[Self], parts: &[(ShardId, &Part)]) -> bool {
+        !all.iter().any(Self::is_loose) || Self::of(parts, &Self::starts_of(all)) == all
+    }
+
     /// Whether some unit's span lacks one of the transaction's shards, so that it could be dropped if that fails.
     pub fn is_loose(&self) -> bool {
         !self.units.is_empty()

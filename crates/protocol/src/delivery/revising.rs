@@ -9,12 +9,12 @@
 use std::sync::Arc;
 
 use skein_data::script::run_on_lent;
-use skein_data::{Sharing, Step, TokenWindow, View};
+use skein_data::{Part, ShardId, Sharing, Step, TokenWindow, View};
 
 use super::scripts::{NoRerun, Rerunning};
 use super::settled::{Settled, in_place_of};
 use super::{Env, Open, Runner};
-use crate::{Packed, PreparedPart, TxnId};
+use crate::{OtherParts, Packed, PreparedPart, TxnId};
 
 impl Open {
     /// Takes the part that its decision has for this shard.
@@ -24,6 +24,14 @@ impl Open {
             self.kept_run = None;
         }
     }
+}
+
+/// Whether every shard may still withdraw by the spans of the old run, if these `new` parts take its place.
+fn keeps_spans((own, old): (ShardId, &PreparedPart), others: &OtherParts, new: &[(ShardId, Part)]) -> bool {
+    let sharing = |part: &PreparedPart| part.sharing().cloned().unwrap_or_default();
+    let mut all = Vec::from_iter(others.parts.iter().map(|(_, packed)| sharing(&packed.into())));
+    all.insert(others.parts.partition_point(|(shard, _)| *shard < own), sharing(old));
+    Sharing::hold_for(&all, &Vec::from_iter(new.iter().map(|(shard, part)| (*shard, part))))
 }
 
 impl Runner<'_> {
@@ -44,12 +52,8 @@ impl Runner<'_> {
         let records = Vec::from_iter(said.lent_records.iter().chain(known).cloned());
         let mut parts = self.rerun(&program, Rerunning::Last(window.time(), &records), store, env)?;
         let own = parts.iter().position(|(shard, _)| *shard == env.cx.me.shard).ok_or(NoRerun::Impossible)?;
-        // The other shards rely on the spans of the old run.
-        if let Some(sharing) = old.sharing().filter(|sharing| sharing.is_loose()) {
-            let all = Vec::from_iter(parts.iter().map(|(shard, part)| (*shard, part)));
-            if Sharing::of(&all, &Vec::from_iter(sharing.starts()))[own] != *sharing {
-                return Err(NoRerun::Impossible);
-            }
+        if old.is_loose() && !keeps_spans((env.cx.me.shard, &old), others, &parts) {
+            return Err(NoRerun::Impossible);
         }
         let (_, fresh) = parts.remove(own);
         let budget = env.cx.settings.limits.budget(u64::MAX);

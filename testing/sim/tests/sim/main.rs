@@ -93,6 +93,7 @@ mod sites;
 mod slow_disks;
 mod slow_leaders;
 mod slow_links;
+mod spans;
 mod stalls;
 mod streams;
 mod succession;
