@@ -29,9 +29,8 @@ pub(crate) struct Traces {
 
 impl Traces {
     pub fn of(steps: &[Step]) -> Self {
-        let is_silent = |op: &Op| matches!(op, Op::Set(_) | Op::Add(_) | Op::Require(_)) || op.flushes();
         Self {
-            outputs: steps.iter().filter(|step| !is_silent(&step.op)).count() as u16,
+            outputs: steps.iter().filter(|step| !step.op.traits().is_silent).count() as u16,
             can_decline: matches!(steps, [Step { op: Op::Require(_), .. }, ..]),
             can_raise: matches!(steps, [step, ..] if matches!(step.op, Op::Eval(_)) || step.shows_time() == Some(Precision::Millis)),
             is_old_token: false,

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Deadline, ExpiryOp, Op, Part, Precision, Step};
+use crate::{Deadline, ExpiryOp, Part, Precision, Step};
 
 impl Part {
     /// The lifetimes that it gives and whose `TTL` it then reads, each with the time for which that stays the same.
@@ -18,7 +18,7 @@ impl Part {
             } else if shown_later.contains(&step.key) {
                 let steady_ms = step.expiry_op().and_then(ExpiryOp::first_ttl_lasts_ms);
                 lifetimes.extend(steady_ms.map(|steady_ms| (step, steady_ms)));
-                if step.replaces_any_lifetime() {
+                if step.op.traits().replaces_lifetime {
                     shown_later.remove(&step.key);
                 }
             }
@@ -41,18 +41,5 @@ impl Part {
             }
         }
         Some(part)
-    }
-}
-
-impl Step {
-    /// Whether its key, if it has a lifetime, is sure to lose that one.
-    fn replaces_any_lifetime(&self) -> bool {
-        match self.expiry_op() {
-            _ if matches!(self.op, Op::FieldExpiry(_)) => false,
-            Some(ExpiryOp::Set { condition, deadline, .. }) => condition.is_none() && deadline.is_some(),
-            Some(ExpiryOp::Limit(_, only)) => only.having != Some(false) && only.later.is_none(),
-            Some(op) => *op == ExpiryOp::Persist,
-            None => matches!(self.op, Op::Set(_) | Op::Delete),
-        }
     }
 }

@@ -78,7 +78,9 @@ fn digest(output: &Output, hasher: &mut Context) {
             items.iter().for_each(|item| digest(item, hasher));
         }
         Output::Version(_) | Output::Type(_) | Output::Walked(_) => {
-            unreachable!("no array holds such an output")
+            let mut bytes = Vec::new();
+            crate::encode(output, &mut bytes);
+            put(6, bytes.len() as u64, &bytes)
         }
     }
 }

@@ -5,12 +5,11 @@ use serde::{Deserialize, Serialize};
 use crate::eval::Eval;
 use crate::expected::Expected;
 use crate::{
-    Blob, CollectionOp, Condition, Contents, Control, ControlOp, Deadline, ExpiryOp, HashOp, Inspect, ListOp,
-    MsetnxOp, Output, RangeQuery, SetOp, SortedSetOp, StreamId, StreamOp, StringOp, TokenUse, ValueType,
-    Walk,
+    Blob, CollectionOp, Condition, Contents, Control, Deadline, ExpiryOp, HashOp, Inspect, ListOp, MsetnxOp,
+    Output, RangeQuery, SetOp, SortedSetOp, StreamId, StreamOp, StringOp, TokenUse, ValueType, Walk,
 };
 
-/// One operation. This is a stored format: add variants only at the end.
+/// One operation. This is a stored format: add variants only at the end, and give them their [traits](Op::traits).
 ///
 /// [`Guard`](Op::Guard) and [`RequireBefore`](Op::RequireBefore) look at the state just before the transaction. The
 /// others run in order, and each sees the writes before it.
@@ -150,82 +149,34 @@ impl Op {
         if let CollectionOp::Stream(op) = &mut **op { Some(op) } else { None }
     }
 
-    /// Whether it removes all keys of its key's database.
-    #[inline]
-    pub fn flushes(&self) -> bool {
-        matches!(self, Self::Flush | Self::FlushDatabase)
-    }
-
-    /// Whether the operation can change its key.
-    pub fn writes(&self) -> bool {
-        match self {
-            Self::Guard(_) | Self::Require(_) | Self::RequireBefore(_) => false,
-            Self::Get | Self::GetIfString | Self::Exists => false,
-            Self::Type | Self::Length | Self::Version | Self::Walk(_) | Self::Inspect(_) => false,
-            Self::Set(_) | Self::SetIf(..) | Self::Delete | Self::Append(_) => true,
-            Self::Increment(_) | Self::Add(_) | Self::Flush | Self::Eval(_) | Self::Token(_) => true,
-            Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime | Self::Name(_) => false,
-            Self::Listing(_) | Self::Missed(_) | Self::Headcount(_) => false,
-            Self::Control(control) => !control.is_mark(),
-            Self::Publish(_) | Self::FlushDatabase => true,
-            Self::Expiry(op) => !op.only_reads(),
-            Self::FieldExpiry(on) => !on.1.only_reads(),
-            Self::String(op) => op.writes(),
-            Self::Collection(op) => op.writes(),
-            Self::Msetnx(op) => op.value().is_some(),
-        }
-    }
-
     /// Whether it is meant to delete or replace its key's whole value, in less than a second from the Unix time `now_ms`.
     pub fn discards_value(&self, now_ms: u64) -> bool {
         const SOON_MS: u64 = 1_000;
         match self {
-            Self::Expiry(op) => match **op {
-                ExpiryOp::Limit(Deadline::In(lifetime_ms), _) => lifetime_ms < SOON_MS,
-                ExpiryOp::Limit(Deadline::At(at_ms), _) => at_ms.saturating_sub(now_ms) < SOON_MS,
-                _ => matches!(**op, ExpiryOp::Set { .. }),
+            Self::Expiry(op) if let ExpiryOp::Limit(deadline, _) = **op => match deadline {
+                Deadline::In(lifetime_ms) => lifetime_ms < SOON_MS,
+                Deadline::At(at_ms) => at_ms.saturating_sub(now_ms) < SOON_MS,
             },
-            Self::Collection(op) => matches!(**op, CollectionOp::Store(_) | CollectionOp::Copy(_)),
-            _ => matches!(self, Self::Delete | Self::Set(_) | Self::SetIf(..)),
+            _ => self.traits().replaces_value,
         }
     }
 
-    /// False if a missing key is sure to stay missing.
-    pub fn may_create(&self) -> bool {
+    /// What it tests, if anything.
+    #[inline]
+    pub(crate) fn condition(&self) -> Option<&Condition> {
         match self {
-            Self::Delete | Self::Publish(_) => false,
-            Self::Expiry(op) => matches!(**op, ExpiryOp::Set { .. }),
-            Self::Collection(op) => op.writes() && !op.only_removes(),
-            _ => self.writes(),
-        }
-    }
-
-    /// Whether it reads or writes its key itself.
-    pub fn uses_key(&self) -> bool {
-        !matches!(self, Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime | Self::Name(_))
-    }
-
-    /// Whether it can put values in a verdict, and not just a number or the like.
-    pub(crate) fn outputs_value(&self) -> bool {
-        matches!(self, Self::Get | Self::GetIfString | Self::Collection(_) | Self::Inspect(Inspect::Encoding))
-            || matches!(self, Self::String(op) if op.outputs_value())
-            || matches!(self, Self::Headcount(it) if matches!(it.question, crate::Question::Channels { .. }))
-            || !self.uses_key()
-    }
-
-    /// Whether it neither stores nor outputs a value: it removes keys, or tells a few bytes about one. Changing a deadline
-    /// or deleting a field is not among those, for it stores the value or the page again.
-    pub fn moves_no_value(&self) -> bool {
-        match self {
-            Self::Delete | Self::Flush | Self::Guard(_) | Self::Require(_) | Self::RequireBefore(_) => true,
-            Self::Exists | Self::Type | Self::Length | Self::Version | Self::Walk(_) => true,
-            Self::Inspect(_) | Self::Listing(_) | Self::FlushDatabase => true,
-            Self::Headcount(_) => !self.outputs_value(),
-            Self::FieldExpiry(_) => !self.writes(),
-            // A full shard must still be able to give slots away.
-            Self::Control(control) => !matches!(control.action, ControlOp::Load { .. } | ControlOp::Fill(..)),
-            Self::Expiry(op) => op.only_reads() || matches!(**op, ExpiryOp::Expire(_)),
-            _ => false,
+            Self::Guard(test) | Self::Require(test) | Self::RequireBefore(test) => Some(test),
+            Self::SetIf(test, _) => Some(test),
+            Self::Expiry(op) => op.condition(),
+            Self::FieldExpiry(on) => on.1.condition(),
+            Self::Get | Self::GetIfString | Self::Exists | Self::Length | Self::Type | Self::Version => None,
+            Self::Set(_) | Self::Delete | Self::Append(_) | Self::Increment(_) | Self::Add(_) => None,
+            Self::String(_) | Self::Collection(_) | Self::Msetnx(_) | Self::Inspect(_) | Self::Missed(_) => {
+                None
+            }
+            Self::Flush | Self::FlushDatabase | Self::Walk(_) | Self::Control(_) | Self::Token(_) => None,
+            Self::Eval(_) | Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => None,
+            Self::Name(_) | Self::Publish(_) | Self::Listing(_) | Self::Headcount(_) => None,
         }
     }
 
@@ -248,12 +199,19 @@ impl Op {
             Self::Collection(op) => op.payload_bytes(),
             Self::String(op) => op.payload_bytes(),
             Self::Msetnx(op) => op.value().map_or(0, |value| value.len()),
-            _ => 0,
+            Self::Get | Self::GetIfString | Self::Exists | Self::Length | Self::Type | Self::Version => 0,
+            Self::Delete | Self::Increment(_) | Self::Add(_) | Self::Inspect(_) | Self::Missed(_) => 0,
+            Self::Flush | Self::FlushDatabase | Self::Walk(_) | Self::Token(_) => 0,
+            Self::Expect(_) | Self::ReadTime => 0,
         }
     }
 }
 
 impl ExpiryOp {
+    fn condition(&self) -> Option<&Condition> {
+        if let Self::Set { condition, .. } = self { condition.as_ref() } else { None }
+    }
+
     /// The same operation on a hash's field.
     pub fn on_field(self, name: Blob) -> Op {
         Op::FieldExpiry(Box::new((name, self)))

@@ -8,7 +8,9 @@ use crate::expected::Expected;
 use crate::limits::{MAX_OUTPUT_BYTES, MAX_PART_WHEN_FULL_BYTES};
 use crate::op::Listing;
 use crate::step::LONG_KEY_BYTES;
-use crate::{Databases, ExpiryOp, Key, KeySource, Op, Precision, ShardId, SlotMap, Space, Step, Token};
+use crate::{
+    Databases, ExpiryOp, Key, KeySource, Op, Precision, ShardId, SlotMap, Space, Step, Subject, Token,
+};
 
 /// What a client asks for, to be done atomically.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -78,18 +80,13 @@ impl Part {
         let sizes = self.steps.iter().filter(|step| !expires(&step.op)).map(Step::payload_bytes);
         self.token.is_none()
             && self.output_quota_bytes.is_none_or(|bytes| bytes == 0)
-            && self.steps.iter().all(|step| step.op.moves_no_value())
+            && self.steps.iter().all(|step| !step.op.traits().moves_value)
             && sizes.sum::<usize>() <= MAX_PART_WHEN_FULL_BYTES
     }
 
     /// Whether it only reads, removes, or changes deadlines. It may have a token.
     pub fn adds_no_data(&self) -> bool {
-        self.steps.iter().all(|step| match &step.op {
-            Op::Token(_) => true,
-            Op::Expiry(op) => !matches!(**op, ExpiryOp::Set { .. }),
-            Op::Collection(op) => !op.writes() || op.only_removes(),
-            op => !op.writes() || op.moves_no_value(),
-        })
+        !self.steps.iter().any(|step| step.op.traits().adds_data)
     }
 
     /// How closely it can show that the shard's time has reached some value, if at all. Finding a key alive shows only that
@@ -142,17 +139,7 @@ impl Step {
     /// Its key, if running it reads that.
     #[inline]
     pub fn lookup(&self) -> Option<&Key> {
-        let is_blind = matches!(
-            self.op,
-            Op::Set(_)
-                | Op::Flush
-                | Op::FlushDatabase
-                | Op::Walk(_)
-                | Op::Control(_)
-                | Op::Listing(_)
-                | Op::Headcount(_)
-        );
-        (self.op.uses_key() && !is_blind).then_some(&self.key)
+        self.op.traits().looks_up.then_some(&self.key)
     }
 
     /// See [`Part::shows_time`]. A step that gives a lifetime shows the time in the deadline.
@@ -187,7 +174,9 @@ impl Step {
         match &self.op {
             Op::Control(control) => control.shards(),
             _ if self.flushes_every_shard() => slots.active().collect(),
-            Op::Listing(_) | Op::Headcount(_) if self.key.space == Space::All => slots.active().collect(),
+            op if op.traits().subject == Subject::KeyOrAll && self.key.space == Space::All => {
+                slots.active().collect()
+            }
             Op::Walk(walk) if walk.source == KeySource::NewSnapshot => walk.shards(slots),
             Op::Walk(walk) => vec![slots.owner(walk.slot())],
             _ => vec![slots.shard_of(&self.key)],
@@ -268,7 +257,7 @@ impl Transaction {
         if parts.len() > 1 {
             // The verdict on a batch counts against the quota as a whole.
             let outputs_values = parts[0].1.is_batch()
-                || parts.iter().flat_map(|(_, part)| &part.steps).any(|step| step.op.outputs_value());
+                || parts.iter().flat_map(|(_, part)| &part.steps).any(|step| step.op.traits().outputs_value);
             let output_quota_bytes =
                 Some(if outputs_values { (MAX_OUTPUT_BYTES / parts.len()) as u32 } else { 0 });
             let writes = |part: &Part| part.token.is_some() || part.steps.iter().any(|step| step.op.writes());

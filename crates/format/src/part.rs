@@ -17,6 +17,8 @@ pub struct PreparedPart {
     packed: OnceLock<Packed>,
     /// See [`Part::flushes`].
     flushes: bool,
+    /// See [`checked`](Self::checked).
+    is_malformed: bool,
     /// Its request is the only one of a client that has no more to send. This field and the next five are sent to the
     /// leader, but not logged.
     pub is_sparse: bool,
@@ -141,7 +143,19 @@ impl PreparedPart {
 
     /// The part as another node would decode it.
     pub fn as_received(&self) -> Self {
-        Self { fetched: OnceLock::new(), ..self.clone() }
+        Self { fetched: OnceLock::new(), ..self.clone() }.checked()
+    }
+
+    /// The same part, unless it fails its [check](Part::check). Then it loses its steps, which could stop whoever looks at them, and must be refused.
+    #[inline]
+    pub fn checked(self) -> Self {
+        if self.check().is_ok() { self } else { Self { is_malformed: true, ..Part::default().into() } }
+    }
+
+    /// Whether it has failed to be [checked](Self::checked).
+    #[inline]
+    pub fn is_malformed(&self) -> bool {
+        self.is_malformed
     }
 
     /// What [`fetch`](Self::fetch) has found.
@@ -152,6 +166,7 @@ impl PreparedPart {
     fn new(part: Part, packed: OnceLock<Packed>) -> Self {
         Self {
             flushes: part.flushes(),
+            is_malformed: false,
             part,
             note: None,
             packed,
@@ -306,7 +321,7 @@ impl<'de> Deserialize<'de> for PreparedPart {
         let (is_sparse, is_urgent, program, others, decider, announced, packed) =
             <(bool, bool, _, _, _, _, Packed)>::deserialize(deserializer)?;
         let part = Self::decode(packed).map_err(de::Error::custom)?;
-        Ok(Self { is_sparse, is_urgent, program, others, decider, announced, ..part })
+        Ok(Self { is_sparse, is_urgent, program, others, decider, announced, ..part }.checked())
     }
 }
 
@@ -329,6 +344,14 @@ mod tests {
         assert_eq!(voted.bytes()[plain_bytes..], [0, 1, 7, 0, 1, 1, 4, 1, 4, 2, 4, 6, 0, 0]);
         assert_eq!(PreparedPart::from(&voted).sharing(), Some(&sharing));
         assert_eq!((part.packed().vote(), voted.vote()), (None, Some(vote)));
+    }
+
+    #[test]
+    fn a_malformed_part_arrives_without_its_steps() {
+        let steps = vec![Step { position: 0, key: Key::all(), op: Op::Exists }];
+        let sent = postcard::to_stdvec(&PreparedPart::from(Part { steps, ..Part::default() })).unwrap();
+        let received: PreparedPart = postcard::from_bytes(&sent).unwrap();
+        assert!(received.is_malformed() && received.lookups().next().is_none());
     }
 
     #[test]

@@ -13,7 +13,7 @@
 //! - A key that is found alive was alive at that earlier moment too. A `TTL` or `PTTL` is taken at the watermark's time, and must still be true when
 //!   the leader looks.
 
-use skein_data::{Map, Op, Part, Precision, Space, Step};
+use skein_data::{Map, Part, Precision, Space, Step};
 use skein_format::Watermark;
 
 use crate::Term;
@@ -43,11 +43,7 @@ pub struct Since(u64);
 
 /// Whether a part may be read so: its verdict shows only the records that it looks up, and the time no more closely than with this `precision`.
 pub fn shows_only_records(part: &Part, precision: Precision) -> bool {
-    let shows_more = |step: &Step| {
-        step.key.space == Space::All
-            || matches!(step.op, Op::Walk(_) | Op::Control(_) | Op::Listing(_) | Op::Missed(_))
-            || matches!(step.op, Op::Headcount(_) | Op::ReadTime)
-    };
+    let shows_more = |step: &Step| step.key.space == Space::All || step.op.traits().shows_shard;
     // A script could count other lifetimes from the time in its verdict.
     let closest = if part.has_expectations() { None } else { Some(precision) };
     !part.steps.iter().any(shows_more) && part.shows_time() <= closest && !part.has_seen_lifetime()

@@ -27,6 +27,8 @@ pub enum Refusal {
     DiskTooSmall(ShardId),
     /// It needs data that is damaged at this shard's leader, and that no peer has supplied in time. Only a host says this.
     Damaged(ShardId),
+    /// It has [steps that no shard can run](skein_data::Part::check).
+    Malformed,
     /// Not a refusal, and never told: it is [unanswerable](crate::Event::Unanswerable). Only a host says this.
     OutcomeLost,
 }
@@ -49,6 +51,7 @@ impl fmt::Display for Refusal {
                 )
             }
             Self::Damaged(shard) => write!(f, "a key on shard {shard} is damaged, and waits for a repair"),
+            Self::Malformed => f.write_str("no shard can run this request; that is a bug in Skein"),
             Self::OutcomeLost => f.write_str("the outcome is unknown"),
             Self::Blocked => f.write_str("a shard is overloaded, or a key is held by a stalled transaction"),
             Self::NoSnapshot => f.write_str(

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use skein_data::script::Expected;
-use skein_data::{CollectionOp, HashOp, Key, Op, Step};
+use skein_data::{Key, Op, Step};
 
 use super::run::Run;
 
@@ -24,23 +24,16 @@ pub(super) fn hash_of(items: impl Iterator<Item = impl Hash>) -> u64 {
     hasher.finish()
 }
 
-fn has_amount(op: &Op) -> bool {
-    match op {
-        Op::Collection(op) => matches!(**op, CollectionOp::Hash(HashOp::Increment(..))),
-        _ => matches!(op, Op::Add(_) | Op::Increment(_) | Op::Require(_)),
-    }
-}
-
 impl Amounts {
     /// `None` if a key with an amount has a step on its lifetime, and so cannot be lent.
     pub fn of(run: &Run, is_hot: impl Fn(&Key) -> bool) -> Option<Self> {
         let used = || run.steps.iter().filter(|step| step.op.uses_key());
-        let amounts = || used().filter(|step| has_amount(&step.op) && !is_hot(&step.key));
+        let amounts = || used().filter(|step| step.op.traits().has_amount && !is_hot(&step.key));
         let keys = BTreeSet::from_iter(amounts().map(|step| &step.key));
         if used().any(|step| step.expiry_op().is_some() && keys.contains(&step.key)) {
             return None;
         }
-        let is_read = |op: &&Op| !op.writes() && !has_amount(op) && !matches!(op, Op::Expect(_));
+        let is_read = |op: &&Op| !op.writes() && !op.traits().has_amount && !matches!(op, Op::Expect(_));
         let rest = hash_of(used().map(|step| (&step.key, Some(&step.op).filter(is_read))));
         Some(Self { amounts: hash_of(amounts().map(|step| &step.op)), rest })
     }
@@ -54,7 +47,7 @@ impl Amounts {
 pub(super) fn ask_for_amounts(run: &mut Run, is_elsewhere: impl Fn(&Key) -> bool) -> BTreeSet<Key> {
     let mut keys = BTreeSet::new();
     for step in std::mem::take(&mut run.steps) {
-        if has_amount(&step.op) && is_elsewhere(&step.key) && keys.insert(step.key.clone()) {
+        if step.op.traits().has_amount && is_elsewhere(&step.key) && keys.insert(step.key.clone()) {
             let ask = [Op::Exists, Op::Expect(Expected::Unknown)];
             run.steps.extend(ask.map(|op| Step { op, key: step.key.clone(), ..step }));
         }

@@ -271,7 +271,7 @@ impl<'r, 'a> Calls<'r, 'a> {
         let observe = if self.is_statement { Recorder::ignore } else { Recorder::show };
         for (index, step) in (0..).zip(plan.transaction.steps.drain(..).map(|step| Step { position, ..step }))
         {
-            match step.op.is_observed() {
+            match step.op.traits().is_observed {
                 true => outputs.extend(
                     observe(recorder, step)
                         .map_err(|error| shape.error(index, error))?

@@ -102,7 +102,7 @@ impl Execution {
     pub(super) fn may_join(&mut self, run: &Run) -> bool {
         let is_plain = |step: &Step| match &step.op {
             Op::Eval(eval) => !eval.is_procedure,
-            op => !matches!(op, Op::Guard(_) | Op::Version),
+            op => !op.traits().watches,
         };
         self.times_lined_up = self.times_lined_up.saturating_add(1);
         self.times_lined_up <= MAX_JOINS

@@ -195,8 +195,8 @@ fn adds_to(write: &Op, condition: &Condition) -> bool {
         (Op::Collection(op), Condition::Field(test)) => {
             matches!(&**op, CollectionOp::Hash(HashOp::Increment(field, _)) if *field == test.0)
         }
-        (_, Condition::Field(_)) => false,
-        _ => matches!(write, Op::Increment(_) | Op::Add(_)),
+        (Op::Collection(_), _) | (_, Condition::Field(_)) => false,
+        _ => write.writes() && write.traits().has_amount,
     }
 }
 

@@ -53,7 +53,7 @@ impl Traits {
             ..Self::default()
         };
         for Step { op, .. } in plan.steps() {
-            traits.needs_batch |= matches!(op, Op::Guard(_) | Op::Require(_));
+            traits.needs_batch |= op.traits().is_condition;
             traits.needs_merge |= op.flushes();
             traits.is_script |= matches!(op, Op::Eval(_));
             traits.lacks_source |= matches!(op, Op::Eval(eval) if eval.source.is_none());

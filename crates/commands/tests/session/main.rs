@@ -6,6 +6,7 @@ mod blocking;
 mod bounds;
 mod channels;
 mod fetching;
+mod flushing_scripts;
 mod guesses;
 mod hidden_keys;
 mod idle_writes;

@@ -66,6 +66,7 @@ impl Memory {
         self.transactions += 1;
         self.steps += transaction.steps.len();
         let mut parts = transaction.clone().split(self.slot_map());
+        assert!(parts.iter().all(|(_, part)| part.check().is_ok()), "malformed: {transaction:?}");
         if parts.iter().any(|(shard, _)| self.down.contains(shard)) {
             return Err("a shard is unreachable");
         }

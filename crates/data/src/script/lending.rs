@@ -11,7 +11,7 @@ use super::fitting::is_open;
 use crate::expected::Expected;
 use crate::{
     Applied, Budget, CollectionOp, Key, Misses, Op, Part, Record, SetOp, ShardTime, SortedSetOp, Step,
-    Timestamp, TokenWindow, Value, ValueType, View, Write, run_within,
+    Timestamp, TokenWindow, Traits, Value, ValueType, View, Write, run_within,
 };
 
 /// A table that is far from full has room in each page for one part of any size, and for this many names from each of this many more.
@@ -27,26 +27,6 @@ pub enum Usage {
     Appends(ValueType),
 }
 
-/// Whether a key's records alone determine what the operation does.
-fn needs_only_records(op: &Op) -> bool {
-    match op {
-        Op::Get | Op::GetIfString | Op::Exists | Op::Length | Op::Type | Op::Expect(_) | Op::Require(_) => {
-            true
-        }
-        Op::Set(_) | Op::SetIf(..) | Op::Delete | Op::Append(_) | Op::String(_) => true,
-        Op::Increment(_) | Op::Add(_) | Op::Name(_) => true,
-        Op::Collection(op) => op.value_type() != ValueType::Stream,
-        _ => false,
-    }
-}
-
-impl Op {
-    /// False if a key that exists is sure to go on existing.
-    pub fn may_remove(&self) -> bool {
-        self.writes() && !matches!(self, Self::Set(_) | Self::Append(_) | Self::Increment(_) | Self::Add(_))
-    }
-}
-
 impl Part {
     /// The keys that its shard could lend.
     pub fn lendable_keys(&self) -> BTreeMap<&Key, Usage> {
@@ -58,7 +38,7 @@ impl Part {
     fn usage(&self, steps: &[usize]) -> Option<Usage> {
         let ops = || steps.iter().map(|&at| &self.steps[at].op);
         if ops().any(|op| matches!(op, Op::Expect(expected) if *expected != Expected::Success)) {
-            return ops().all(needs_only_records).then_some(Usage::Reads);
+            return ops().all(|op| op.traits().needs_only_records).then_some(Usage::Reads);
         }
         let appended = |&at: &usize| match &self.steps[at].op {
             _ if !is_open(&self.steps, at) => None,
@@ -133,10 +113,12 @@ pub fn run_on_lent(
     budget: Budget,
 ) -> Option<Applied> {
     let is_covered = |step: &Step| {
-        let old_does = |does: fn(&Op) -> bool| old.iter().any(|was| was.key == step.key && does(&was.op));
-        [Op::writes, Op::may_create, Op::may_remove].into_iter().all(|does| !does(&step.op) || old_does(does))
+        let old_does =
+            |does: fn(Traits) -> bool| old.iter().any(|was| was.key == step.key && does(was.op.traits()));
+        let effects: [fn(Traits) -> bool; 3] = [|it| it.writes, |it| it.may_create, |it| it.may_remove];
+        effects.into_iter().all(|does| !does(step.op.traits()) || old_does(does))
     };
-    if !new.iter().all(|step| needs_only_records(&step.op) && is_covered(step)) {
+    if !new.iter().all(|step| step.op.traits().needs_only_records && is_covered(step)) {
         return None;
     }
     let view = Lent { records, misses: Misses::default() };

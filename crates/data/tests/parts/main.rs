@@ -15,6 +15,7 @@ mod scratch;
 mod steps;
 mod streams;
 mod tokens;
+mod traits;
 mod uneven_pages;
 mod watches;
 

@@ -44,7 +44,7 @@ impl Pending {
         use Refusal::*;
         let is_passing = match refusal {
             Recovering | Overloaded | Unreachable(_) | Blocked | Outdated | Late | Damaged(_) => true,
-            NoSnapshot | DiskFull(_) | DiskTooSmall(_) | OutcomeLost => false,
+            NoSnapshot | DiskFull(_) | DiskTooSmall(_) | Malformed | OutcomeLost => false,
         };
         is_passing && self.guards_lapse_us.is_none_or(|at_us| now_us < at_us)
     }

@@ -410,9 +410,11 @@ impl Delegate {
     pub fn submit(&mut self, ticket: Ticket, request: Prepared, directory: &mut Directory, cx: &mut Context) {
         let is_resent = request.age_us.is_some_and(|age_us| self.resends.is_resent(age_us, cx));
         let mut job = Job { is_resent, ..Job::new(Requester::Client(ticket), request, cx) };
-        if !self.quotas.admits(job.footprint, &cx.settings.limits) {
+        let is_malformed = job.parts.iter().any(|(_, part)| part.is_malformed());
+        if is_malformed || !self.quotas.admits(job.footprint, &cx.settings.limits) {
             self.lines.end(&mut job);
-            return cx.emit(Effect::Reply(ticket, Err(Refusal::Overloaded)));
+            let refusal = if is_malformed { Refusal::Malformed } else { Refusal::Overloaded };
+            return cx.emit(Effect::Reply(ticket, Err(refusal)));
         }
         if job.turn.is_some() && !job.needs_turn() {
             job.begin_turn();

@@ -289,8 +289,10 @@ impl<'a> Undelivered<'a> {
         for Open { part, lock, .. } in all {
             found.flush = found.flush.or(part.flushes().then_some(*lock));
             for Step { key, op, .. } in data_writes(part) {
-                found.created.extend(op.may_create().then_some(((key.database, &key.name[..]), *lock)));
-                if op.may_remove() {
+                found
+                    .created
+                    .extend(op.traits().may_create.then_some(((key.database, &key.name[..]), *lock)));
+                if op.traits().may_remove {
                     found.endangered.insert((key.database, &key.name), *lock);
                 }
             }

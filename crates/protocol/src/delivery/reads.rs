@@ -157,6 +157,11 @@ impl Reader<'_> {
         {
             return None;
         }
+        // No shard serves it, so its delegate tries for a while and then refuses it.
+        if part.is_malformed() {
+            env.group.send_as_leader(id.delegate, Message::ReadReply(id, Verdict::Moved), env.cx);
+            return None;
+        }
         let handling_bytes = part.handling_bytes();
         if handling_bytes > self.throttle.allowance(env) {
             self.defer_read(id, part, watermark, env);

@@ -58,6 +58,7 @@ mod listings;
 mod load;
 mod loans;
 mod lulls;
+mod malformed;
 mod missed_entries;
 mod missed_moves;
 mod moves;
