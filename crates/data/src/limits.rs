@@ -1,5 +1,8 @@
 //! Size limits. The frontend rejects larger requests, so the layers below it need not check.
 
+/// The latest deadline of a hash's field, and its longest lifetime, as in Redis.
+pub const MAX_FIELD_TIME_MS: u64 = (1 << 46) - 1;
+
 /// The longest key, token, or name of a consumer or its group.
 pub const MAX_KEY_BYTES: usize = 4 << 10;
 /// The longest value.

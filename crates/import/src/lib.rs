@@ -53,6 +53,9 @@ pub fn import(
     if summary.has_groups {
         runtime.block_on(cluster.check_groups()).context(UNTOUCHED)?;
     }
+    if summary.has_timed_fields {
+        runtime.block_on(cluster.check_timed_fields()).context(UNTOUCHED)?;
+    }
     if let Some(database) = summary.databases.iter().find(|it| !it.is_zero()) {
         runtime.block_on(cluster.check_database(database)).context(UNTOUCHED)?;
     }

@@ -68,6 +68,8 @@ pub struct Summary {
     pub(crate) unreadable: Tally,
     /// A stream that is to be written has consumer groups.
     pub(crate) has_groups: bool,
+    /// A hash that is to be written has fields with deadlines.
+    pub(crate) has_timed_fields: bool,
     /// The databases that are to be written.
     pub(crate) databases: Databases,
     pub(crate) skipped_groups: Tally,

@@ -1,5 +1,6 @@
 //! Commands that set or read the deadlines of a hash's fields. Each field has its own steps.
 
+use skein_data::limits::MAX_FIELD_TIME_MS;
 use skein_data::{Condition, Deadline, ExpireIf, ExpiryOp, HashOp, Op, Output};
 
 use super::collections::{Parsed, Planned};
@@ -9,9 +10,6 @@ use crate::error::Error;
 use crate::plan::{Plan, integer, is, value};
 use crate::procedure::{Access, Procedure};
 use crate::reply::Shape;
-
-/// As in Redis.
-const LATEST_MS: u64 = (1 << 46) - 1;
 
 /// Parses `FIELDS count …`, with `width` words for each field.
 fn fields<'a>(words: Args<'a>, width: usize) -> Result<Args<'a>, Error> {
@@ -28,7 +26,7 @@ fn fields<'a>(words: Args<'a>, width: usize) -> Result<Args<'a>, Error> {
 fn deadline(format: ExpiryFormat, word: &[u8], command: &'static str) -> Result<Deadline, Error> {
     match format.read(word, command)? {
         _ if integer(word)? < 0 => Err(Error::Invalid("invalid expire time, must be >= 0")),
-        Deadline::In(ms) | Deadline::At(ms) if ms > LATEST_MS => Err(Error::ExpireTime(command)),
+        Deadline::In(ms) | Deadline::At(ms) if ms > MAX_FIELD_TIME_MS => Err(Error::ExpireTime(command)),
         deadline => Ok(deadline),
     }
 }

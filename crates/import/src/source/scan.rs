@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use skein_client::{Command, Reply};
 use skein_data::limits::MAX_VALUE_BYTES;
@@ -31,6 +31,8 @@ const ELEMENTS_PER_PAGE: i64 = 2_048;
 const MAX_READINGS: usize = 3;
 const NO_PAGES: &str = "its groups or consumers are too many to be listed below level 3; import the output of `skein export` instead";
 const STOP_ITS_WRITERS: &str = "If it is in use, stop its workers, or add --allow-changes";
+const RESTRICTED: &str = "its user may not read every key of every database. Log in as one who may, or import what this one \
+    sees of each database, as in --db 3 --into-db 3";
 const ONLY_A_SHARE: &str =
     "it shows only one shard's keys, as a port for cluster-mode clients does; give its client port";
 
@@ -52,8 +54,8 @@ pub(super) fn read(
         databases.insert(number);
     }
     // Skein's counts may be late, and leave out a shard that does not answer.
-    if is_skein(&info) && has_databases(&mut connection)? {
-        databases.extend(0..Database::COUNT as u64);
+    if is_skein(&info) && intake.options.database.is_none() {
+        databases = all_databases(&mut connection)?;
     }
     databases.retain(|&number| intake.options.target_of(number).is_some());
     let read = |database| {
@@ -63,11 +65,21 @@ pub(super) fn read(
     databases.into_iter().try_for_each(read)
 }
 
-fn has_databases(skein: &mut Connection) -> Result<bool> {
-    match skein.call(&Command::new("SELECT").integer(1))? {
-        refusal if refusal.is_refusal() => Err(unexpected(refusal)),
-        reply => Ok(!matches!(reply, Reply::Error(_))),
+/// The databases of a Skein. It fails if the user may not see all their keys.
+fn all_databases(skein: &mut Connection) -> Result<BTreeSet<u64>> {
+    // Only the pattern for all keys matches the empty name.
+    let is_hidden = |reply: &Reply| matches!(reply, Reply::Error(text) if text.starts_with("NOPERM"));
+    ensure!(!is_hidden(&skein.call(&Command::new("EXISTS").arg(""))?), RESTRICTED);
+    let mut databases = BTreeSet::new();
+    for number in 0..Database::COUNT as u64 {
+        match skein.call(&Command::new("SELECT").arg(number.to_string()))? {
+            Reply::Ok => _ = databases.insert(number),
+            Reply::Error(text) if text.contains("needs level") || text.contains("out of range") => break,
+            reply if is_hidden(&reply) => bail!(RESTRICTED),
+            other => return Err(unexpected(other)),
+        }
     }
+    Ok(databases)
 }
 
 fn read_database(

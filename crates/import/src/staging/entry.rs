@@ -15,10 +15,32 @@ use crate::report::quoted;
 /// some milliseconds, for which its other clients wait.
 pub(crate) const MAX_WEIGHT: usize = 256 << 10;
 
+/// The name of the key that an import keeps in a database while it writes there. It is never imported.
+pub(crate) const GATE: &str = "skein-import:running";
+
 /// Making a consumer group reads and writes the list of all the stream's groups. This is what one name in that list adds to the weight
 /// of each later group. A full piece of them then has a quarter of the cost that a transaction may have.
 pub(crate) fn weight_of_listing(group: &[u8]) -> usize {
     (ELEMENT_OVERHEAD_BYTES + 4 * group.len()).div_ceil(MAX_COST_BYTES as usize / 4 / MAX_WEIGHT)
+}
+
+/// When the last of some elements ends, as a Unix time.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct End(i64);
+
+impl End {
+    pub fn with(self, element: &Element) -> Self {
+        Self(if let Element::TimedField(.., deadline_ms) = *element {
+            self.0.max(deadline_ms)
+        } else {
+            i64::MAX
+        })
+    }
+
+    /// `None` if one of them lasts.
+    pub fn deadline_ms(self) -> Option<i64> {
+        (self.0 != i64::MAX).then_some(self.0)
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -27,6 +49,10 @@ pub(crate) struct Entry {
     database: u8,
     pub name: Blob,
     pub expires_at_ms: Option<i64>,
+    /// The source has given it a field with a deadline, which may have passed.
+    pub has_timed_fields: bool,
+    /// When the last of its elements ends.
+    pub last_end: End,
     /// The number of elements, which is at least 1.
     pub count: u64,
     /// The [weight](MAX_WEIGHT) of the last piece.
@@ -63,6 +89,11 @@ impl Entry {
 
     pub fn value_type(&self) -> ValueType {
         self.last_piece[0].value_type()
+    }
+
+    /// When nothing is left of it, by its own deadline or by those of all its fields.
+    pub fn ends_at_ms(&self) -> Option<i64> {
+        self.expires_at_ms.into_iter().chain(self.last_end.deadline_ms()).min()
     }
 
     pub fn is_large(&self) -> bool {

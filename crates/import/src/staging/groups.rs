@@ -29,7 +29,7 @@ impl<'a, const N: usize> Groups<'a, N> {
         self.push((xxh3_128(name), numbers))
     }
 
-    fn push(&mut self, record: Record<N>) -> io::Result<()> {
+    pub fn push(&mut self, record: Record<N>) -> io::Result<()> {
         self.in_memory.push(record);
         if self.in_memory.len() >= MAX_IN_MEMORY && self.shared_bits < 40 { self.spill() } else { Ok(()) }
     }

@@ -3,23 +3,22 @@
 use std::io;
 
 use anyhow::{Context, Result, ensure};
-use skein_data::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
+use skein_data::limits::{MAX_FIELD_TIME_MS, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use skein_data::{Blob, StreamCounters};
 use skein_rdb::{Element, GroupPart, KeySink, StreamCheck, Unsupported, ValueSink};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::entry::{Entry, MAX_WEIGHT, weight_of_listing};
-use super::groups::{Groups, Record};
+use super::copies::{Copies, Digests, REREAD};
+use super::entry::{Entry, GATE, MAX_WEIGHT, weight_of_listing};
+use super::groups::Groups;
 use super::spool::Spool;
 use crate::options::{Options, Skip};
 use crate::progress::{Progress, Stage};
-use crate::report::{Summary, Tally};
-use crate::time::{Clock, is_same_deadline};
+use crate::report::Summary;
+use crate::time::Clock;
 
 /// The kind of the error for a collection that has a member or a field twice, or a stream whose ids are out of order.
 pub(crate) const BROKEN_VALUE: io::ErrorKind = io::ErrorKind::InvalidInput;
-/// The offset of a key from the second reading, which is not spooled.
-const REREAD: u64 = u64::MAX;
 
 pub(crate) struct Intake<'a> {
     pub options: &'a Options,
@@ -28,11 +27,10 @@ pub(crate) struct Intake<'a> {
     stage: Stage,
     summary: Summary,
     spool: Spool,
-    /// For each key its offset in the spool, its digest, and its deadline or 0.
-    keys: Groups<'a, 3>,
+    copies: Copies<'a>,
     key: OpenKey,
-    /// The names in the open key's collection.
-    members: Groups<'a, 0>,
+    /// The names in the open key's collection, each with its element's digest, and its deadline or 0.
+    members: Groups<'a, 2>,
 }
 
 /// The key that is being read.
@@ -46,8 +44,7 @@ struct OpenKey {
     stream: StreamCheck,
     /// The names of its consumer groups so far.
     groups: GroupList,
-    /// Of its value. It depends on the order of the elements only in a list.
-    digest: u64,
+    digests: Digests,
 }
 
 /// A stream keeps the names of its groups in one record.
@@ -85,7 +82,7 @@ impl<'a> Intake<'a> {
             stage: Stage::ReadingFile,
             summary: Summary::default(),
             spool: Spool::new(&options.temp_dir).map_err(|error| in_temp_dir(options, error))?,
-            keys: Groups::new(&options.temp_dir),
+            copies: Copies::new(&options.temp_dir),
             key: OpenKey::default(),
             members: Groups::new(&options.temp_dir),
         })
@@ -107,47 +104,21 @@ impl<'a> Intake<'a> {
     /// Fails unless all that the source has is in the spool, or may be left out.
     pub fn finish(mut self) -> Result<(Spool, Summary)> {
         self.summary.check_source(self.options)?;
-        let (mut repeated, mut changed) = (Tally::default(), Tally::default());
-        self.match_keys(&mut repeated, &mut changed).context("cannot use the temporary files")?;
+        let is_reread = self.stage == Stage::Rereading;
+        let differing = (self.spool.flush())
+            .and_then(|()| self.copies.compare(&self.spool, is_reread, self.clock))
+            .context("cannot use the temporary files")?;
         ensure!(
-            changed.count == 0,
-            "the source changed while it was read, in {changed}\nIt gives no snapshot. Stop its writers, or add \
+            differing.count == 0 || !is_reread,
+            "the source changed while it was read, in {differing}\nIt gives no snapshot. Stop its writers, or add \
              --allow-changes to accept a copy that is not of one moment."
         );
-        ensure!(repeated.count == 0, "the source has more than one value for {repeated}");
+        ensure!(differing.count == 0, "the source has more than one value for {differing}");
         Ok((self.spool, self.summary))
     }
 
-    /// Compares the copies of each key, and leaves only the first in the spool.
-    fn match_keys(&mut self, repeated: &mut Tally, changed: &mut Tally) -> io::Result<()> {
-        let Self { keys, spool, clock, stage, .. } = self;
-        let deadline = |number: u64| (number != 0).then_some(number as i64);
-        spool.flush()?;
-        keys.drain(&mut |copies: &[Record<3>]| {
-            let [offset, digest, ends] = copies[0].1;
-            let spooled = copies.partition_point(|(_, [offset, ..])| *offset != REREAD);
-            let is_same = |copy: &Record<3>| {
-                copy.1[1] == digest && is_same_deadline(deadline(copy.1[2]), deadline(ends))
-            };
-            let is_in_both = (1..copies.len()).contains(&spooled) || clock.may_have_passed(deadline(ends));
-            let tally = match stage {
-                Stage::Rereading if !is_in_both || !copies.iter().all(is_same) => &mut *changed,
-                _ if !copies.iter().all(is_same) => &mut *repeated,
-                _ => return copies[..spooled].iter().skip(1).try_for_each(|copy| spool.remove(copy.1[0])),
-            };
-            match if spooled > 0 { spool.entries_from(offset)?.next() } else { None } {
-                Some(entry) => {
-                    let entry = entry?;
-                    tally.add(|| entry.quoted())
-                }
-                None => tally.count += 1,
-            }
-            Ok(())
-        })
-    }
-
     fn add_element(&mut self, element: Element) -> io::Result<()> {
-        let OpenKey { entry, groups, digest, .. } = &mut self.key;
+        let OpenKey { entry, groups, digests, .. } = &mut self.key;
         // A stream that has all its entries must be complete, for its counters may look right before they are set.
         if entry.last_weight >= MAX_WEIGHT && !matches!(element, Element::Counters(_)) {
             if self.stage != Stage::Rereading {
@@ -155,19 +126,6 @@ impl<'a> Intake<'a> {
             }
             entry.last_piece.clear();
             entry.last_weight = 0;
-        }
-        if let Some(name) = element.unique_name() {
-            self.members.add(name, [])?;
-        } else if let Element::Group(_, part) = &element {
-            let mut name = groups.count.to_le_bytes().to_vec();
-            match &**part {
-                GroupPart::Position(_) => {}
-                GroupPart::Consumer { name: consumer, .. } => {
-                    skein_data::encode(&(false, consumer), &mut name)
-                }
-                GroupPart::Pending(_, entry) => skein_data::encode(&(true, entry.id), &mut name),
-            }
-            self.members.add(&name, [])?;
         }
         let details = match element {
             Element::Item(_) => [entry.count, 0],
@@ -185,26 +143,50 @@ impl<'a> Intake<'a> {
         let seed =
             xxh3_64_with_seed(details.map(u64::to_le_bytes).as_flattened(), element.value_type() as u64);
         let hash = element.strings().fold(seed, |seed, string| xxh3_64_with_seed(string, seed));
-        *digest = digest.wrapping_add(hash);
+        let deadline_ms = if let Element::TimedField(.., ms) = element { ms as u64 } else { 0 };
+        digests.all = digests.all.wrapping_add(hash);
+        if deadline_ms == 0 {
+            digests.lasting = digests.lasting.wrapping_add(hash);
+        }
+        if let Some(name) = element.unique_name() {
+            self.members.add(name, [hash, deadline_ms])?;
+        } else if let Element::Group(_, part) = &element {
+            let mut name = groups.count.to_le_bytes().to_vec();
+            match &**part {
+                GroupPart::Position(_) => {}
+                GroupPart::Consumer { name: consumer, .. } => {
+                    skein_data::encode(&(false, consumer), &mut name)
+                }
+                GroupPart::Pending(_, entry) => skein_data::encode(&(true, entry.id), &mut name),
+            }
+            self.members.add(&name, [0, 0])?;
+        }
+        entry.last_end = entry.last_end.with(&element);
         entry.last_weight += entry.weight_of(&element) + new_group(&element).map_or(0, |_| groups.weight);
         entry.count += 1;
         entry.last_piece.push(element);
         Ok(())
     }
 
-    /// Returns false, having added nothing, if the key has a member twice.
+    /// Returns false, and does not add the key, if that has a member twice.
     fn add_key(&mut self) -> io::Result<bool> {
-        let (OpenKey { entry, digest, .. }, mut are_distinct) = (&self.key, true);
+        let (OpenKey { entry, digests, .. }, mut are_distinct) = (&self.key, true);
+        let offset = if self.stage == Stage::Rereading { REREAD } else { self.spool.next_offset() };
         self.members.drain(&mut |copies| {
             are_distinct &= copies.len() == 1;
-            Ok(())
+            // A file is read only once.
+            match copies[0] {
+                field @ (_, [_, ends]) if ends != 0 && self.stage != Stage::ReadingFile => {
+                    self.copies.add_field(entry, offset, field)
+                }
+                _ => Ok(()),
+            }
         })?;
         if are_distinct {
-            let offset = if self.stage == Stage::Rereading { REREAD } else { self.spool.add_entry(entry)? };
-            self.keys.add(
-                &[&[entry.database().number()], &entry.name[..]].concat(),
-                [offset, *digest, entry.expires_at_ms.unwrap_or(0) as u64],
-            )?;
+            if offset != REREAD {
+                self.spool.add_entry(entry)?;
+            }
+            self.copies.add_key(entry, offset, *digests)?;
         }
         Ok(are_distinct)
     }
@@ -216,7 +198,7 @@ fn in_temp_dir(options: &Options, error: io::Error) -> io::Error {
 }
 
 impl ValueSink for Intake<'_> {
-    fn element(&mut self, element: Element) -> io::Result<()> {
+    fn element(&mut self, mut element: Element) -> io::Result<()> {
         if self.stage != Stage::ReadingFile {
             self.progress.advance(1);
         }
@@ -229,7 +211,11 @@ impl ValueSink for Intake<'_> {
         if !element.fits() || new_group(&element).is_some_and(|name| !self.key.groups.add(name)) {
             self.unsupported(Unsupported::ValueTooLarge)?;
         }
-        let has_ended = matches!(element, Element::TimedField(.., ms) if self.clock.has_passed(Some(ms)));
+        let mut has_ended = false;
+        if let Element::TimedField(.., deadline_ms) = &mut element {
+            *deadline_ms = (*deadline_ms).min(MAX_FIELD_TIME_MS as i64);
+            (has_ended, self.key.entry.has_timed_fields) = (self.clock.has_passed(Some(*deadline_ms)), true);
+        }
         if has_ended || self.key.other_database.is_some() || self.key.unsupported.is_some() {
             return Ok(());
         } else if !self.key.stream.admits(&element) {
@@ -273,11 +259,15 @@ impl KeySink for Intake<'_> {
     }
 
     fn end_key(&mut self, expires_at_ms: Option<i64>) -> io::Result<()> {
-        let OpenKey { entry, other_database, unsupported, has_consumer_groups, .. } = &mut self.key;
+        let OpenKey { entry, other_database, unsupported, has_consumer_groups, digests, .. } = &mut self.key;
         let summary =
             if self.stage == Stage::Rereading { &mut Summary::default() } else { &mut self.summary };
         entry.expires_at_ms = expires_at_ms;
-        if self.clock.has_passed(expires_at_ms) {
+        if entry.name[..] == *GATE.as_bytes() {
+            // An import into the source has left it.
+        } else if self.clock.has_passed(expires_at_ms)
+            || (entry.has_timed_fields && entry.count == 0 && unsupported.is_none())
+        {
             summary.expired += u64::from(other_database.is_none());
         } else if let Some(number) = *other_database {
             summary.other_databases.entry(number).or_default().add(|| entry.quoted());
@@ -287,6 +277,7 @@ impl KeySink for Intake<'_> {
             summary.empty.add(|| entry.quoted());
         } else {
             summary.databases.insert(entry.database());
+            summary.has_timed_fields |= digests.lasting != digests.all;
             match *has_consumer_groups {
                 true if self.options.skip.contains(&Skip::ConsumerGroups) => {
                     summary.skipped_groups.add(|| entry.quoted())

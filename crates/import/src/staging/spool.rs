@@ -56,10 +56,14 @@ impl Spool {
         self.pieces.append(&piece)
     }
 
-    /// Returns the entry's offset.
-    pub(super) fn add_entry(&mut self, entry: &Entry) -> io::Result<u64> {
+    pub(super) fn add_entry(&mut self, entry: &Entry) -> io::Result<()> {
         self.elements += entry.count;
-        Ok(self.entries.append(entry)?.start)
+        self.entries.append(entry).map(drop)
+    }
+
+    /// The offset that the next entry will get.
+    pub(super) fn next_offset(&self) -> u64 {
+        self.entries.length
     }
 
     /// Must come between the last addition and the first reading.

@@ -1,4 +1,4 @@
-//! Gathers small keys into batches of one shard and one database each, so that no transaction spans shards.
+//! Gathers small keys into batches of one shard and one database each, so that no transaction writes to several shards.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -30,6 +30,12 @@ impl Cluster {
         help.map(drop).context("the source has consumer groups, which --skip consumer-groups would leave out")
     }
 
+    /// The same before it can hold the deadlines of fields.
+    pub async fn check_timed_fields(&self) -> Result<()> {
+        let ask = Command::new("HPTTL").key("skein-import:none").arg("FIELDS").arg("1").arg("");
+        self.read(ask).await.map(drop).context("the source has fields with TTLs")
+    }
+
     /// The same before it has numbered databases.
     pub async fn check_database(&self, database: Database) -> Result<()> {
         let read = self.in_database(database).read(Command::new("EXISTS").key("")).await;
@@ -48,10 +54,9 @@ impl Cluster {
         self.insist(async || self.client.read(command.clone()).await).await
     }
 
-    /// Applies the transaction once. Returns false if one of its requirements does not hold.
-    pub(super) async fn commit(&self, transaction: &Transaction) -> Result<bool> {
-        let outcome = self.insist(async || self.client.commit(transaction).await).await?;
-        Ok(matches!(outcome, Outcome::Committed(_)))
+    /// Applies the transaction at most once.
+    pub(super) async fn commit(&self, transaction: &Transaction) -> Result<Outcome> {
+        self.insist(async || self.client.commit(transaction).await).await
     }
 
     /// The client resends whatever is in doubt under its token. What it calls refused can never be applied, and is tried anew.

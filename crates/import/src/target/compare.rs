@@ -56,10 +56,16 @@ impl Comparer<'_> {
                 self.cluster.read(Command::new("GET").key(marker_of(&entry.name))).await?.into_value()?,
             )
         };
-        let mut before = if entry.is_large() { read_mark().await? } else { None };
+        // A hash is no longer large once enough of its fields have ended.
+        let may_be_marked = entry.is_large() || entry.has_timed_fields;
+        let mut before = if may_be_marked { read_mark().await? } else { None };
         loop {
             let overlap = match self.overlap(entry).await {
                 Ok(Overlap::Absent) => return Ok(Found::Absent),
+                // What an interrupted import had left to write has ended. Writing the last piece again removes the marker.
+                Ok(Overlap::Whole) if entry.has_timed_fields && before.is_some() => {
+                    Ok(Overlap::Part(entry.earlier_pieces.len()))
+                }
                 Ok(Overlap::Whole) => return Ok(Found::Same),
                 Err(error) if !error.downcast_ref().is_some_and(shows_other_value) => return Err(error),
                 overlap => overlap,
@@ -67,7 +73,7 @@ impl Comparer<'_> {
             // A comparison takes many reads, and counts only if no import has written between them.
             match (read_mark().await?, overlap) {
                 (after, _) if after != before => before = after,
-                (Some(mark), Ok(Overlap::Part(pieces))) if entry.is_large() => {
+                (Some(mark), Ok(Overlap::Part(pieces))) if may_be_marked => {
                     return Ok(Found::Unfinished(Checkpoint { mark, pieces }));
                 }
                 (None, Ok(Overlap::Unreadable)) => return Ok(Found::Unreadable),
@@ -89,7 +95,10 @@ impl Comparer<'_> {
             ValueType::List => ask("LLEN").await?,
             ValueType::Set => ask("SCARD").await?,
             ValueType::SortedSet => ask("ZCARD").await?,
-            ValueType::Hash => ask("HLEN").await?,
+            ValueType::Hash if is_same_deadline(deadline_ms, entry.expires_at_ms) => {
+                return self.overlap_of_hash(entry).await;
+            }
+            ValueType::Hash => return Ok(Overlap::Other),
             // Its counters are written with the last of its other elements.
             ValueType::Stream => {
                 let groups = match FoundGroups::read(self.cluster, &entry.name).await {
@@ -108,19 +117,14 @@ impl Comparer<'_> {
         let (mut matched, mut whole_pieces) = (0, 0);
         for (place, number) in entry.piece_order().into_iter().enumerate() {
             let piece = self.spool.piece(entry, number)?;
-            let (mut count, ended) = self.count_matches(entry, &piece, matched as i64).await?;
+            let mut count = self.count_matches(entry, &piece, matched as i64).await?;
             if let Some(groups) = &groups {
                 count += groups.count_matches(&piece).await?;
             }
             matched += count as u64;
-            whole_pieces += usize::from(count + ended == piece.len() && place == whole_pieces);
+            whole_pieces += usize::from(count == piece.len() && place == whole_pieces);
             if count < piece.len() && entry.is_ordered() {
                 break;
-            } else if entry.value_type() == ValueType::Hash && whole_pieces > place {
-                // The rest may be fields that have ended since they were read from the source.
-                if place == entry.earlier_pieces.len() {
-                    return Ok(Overlap::Whole);
-                }
             } else if matched == length {
                 return Ok(if length == entry.count { Overlap::Whole } else { Overlap::Part(whole_pieces) });
             }
@@ -129,8 +133,7 @@ impl Comparer<'_> {
     }
 
     /// How many elements of a piece the cluster has, besides those of groups. In a list, the piece begins at the index `start`.
-    /// Also how many fields it lacks because they have ended.
-    async fn count_matches(&self, entry: &Entry, piece: &[Element], start: i64) -> Result<(usize, usize)> {
+    async fn count_matches(&self, entry: &Entry, piece: &[Element], start: i64) -> Result<usize> {
         let on_key = |name| Command::new(name).key(&entry.name);
         let look_up = |name| piece.iter().filter_map(Element::unique_name).fold(on_key(name), Command::arg);
         let command = match entry.value_type() {
@@ -139,7 +142,7 @@ impl Comparer<'_> {
             ValueType::List => on_key("LRANGE").integer(start).integer(start + piece.len() as i64 - 1),
             ValueType::Set => look_up("SMISMEMBER"),
             ValueType::SortedSet => look_up("ZMSCORE"),
-            ValueType::Hash => look_up("HMGET"),
+            ValueType::Hash => unreachable!("a hash is compared by its fields"),
             ValueType::Stream => {
                 let first = if let Element::Entry(id, _) = piece[0] { id } else { StreamId::MIN };
                 let entries = piece.iter().filter(|element| matches!(element, Element::Entry(..))).count();
@@ -151,50 +154,61 @@ impl Comparer<'_> {
             string @ Reply::String(_) => vec![string],
             array => items(array)?,
         };
-        if entry.value_type() == ValueType::Hash {
-            return self.count_fields(entry, piece, &replies).await;
-        }
         let others = piece.iter().filter(|element| !matches!(element, Element::Group(..)));
         if let Some(Element::Counters(_)) = piece.last() {
             replies.resize(others.clone().count() - 1, Reply::Nil);
             replies.push(self.cluster.read(Command::new("XINFO").arg("STREAM").key(&entry.name)).await?);
         }
-        Ok((others.zip(&replies).filter(|(element, reply)| matches(element, reply)).count(), 0))
+        Ok(others.zip(&replies).filter(|(element, reply)| matches(element, reply)).count())
     }
 
-    /// The same for a hash, given the `values` that the cluster has.
-    async fn count_fields(
-        &self,
-        entry: &Entry,
-        piece: &[Element],
-        values: &[Reply],
-    ) -> Result<(usize, usize)> {
+    /// Fields may end at any time. So the hash's length is read last, when it can only be less than the fields that were found.
+    async fn overlap_of_hash(&self, entry: &Entry) -> Result<Overlap> {
+        let (order, mut matched, mut whole_pieces) = (entry.piece_order(), 0, 0);
+        for (place, &number) in order.iter().enumerate() {
+            let piece = self.spool.piece(entry, number)?;
+            let Some((count, ended)) = self.count_fields(entry, &piece).await? else {
+                return Ok(Overlap::Other);
+            };
+            matched += count as i64;
+            whole_pieces += usize::from(count + ended == piece.len() && place == whole_pieces);
+        }
+        Ok(match integer(self.cluster.read(Command::new("HLEN").key(&entry.name)).await?)? {
+            0 => Overlap::Absent,
+            length if length > matched => Overlap::Other,
+            _ if whole_pieces == order.len() => Overlap::Whole,
+            _ => Overlap::Part(whole_pieces),
+        })
+    }
+
+    /// How many fields of a piece the cluster has, and how many it lacks because they have ended. `None` if one differs.
+    async fn count_fields(&self, entry: &Entry, piece: &[Element]) -> Result<Option<(usize, usize)>> {
+        let with_names = |command| piece.iter().filter_map(Element::unique_name).fold(command, Command::arg);
+        self.pace.admit(piece).await;
+        let values = items(self.cluster.read(with_names(Command::new("HMGET").key(&entry.name))).await?)?;
         let ask = Command::new("HPEXPIRETIME").key(&entry.name).arg("FIELDS").integer(piece.len() as i64);
         let is_too_early =
             |error: &Error| matches!(error, Error::Rejected(text) if text.contains("needs level"));
-        let times = match self
-            .cluster
-            .read(piece.iter().filter_map(Element::unique_name).fold(ask, Command::arg))
-            .await
-        {
+        let times = match self.cluster.read(with_names(ask)).await {
             Err(error) if error.downcast_ref().is_some_and(is_too_early) => {
                 vec![Reply::Integer(-1); piece.len()]
             }
             reply => items(reply?)?,
         };
         let (mut count, mut ended) = (0, 0);
-        for ((element, value), time) in piece.iter().zip(values).zip(times) {
+        for ((element, value), time) in piece.iter().zip(&values).zip(times) {
             let own_ms = if let Element::TimedField(.., own_ms) = *element { Some(own_ms) } else { None };
             match integer(time)? {
-                -2 => ended += usize::from(self.cluster.clock.may_have_passed(own_ms)),
-                ms => {
-                    count += usize::from(
-                        matches(element, value) && is_same_deadline((ms >= 0).then_some(ms), own_ms),
-                    )
+                ms if ms == -2 || *value == Reply::Nil => {
+                    ended += usize::from(self.cluster.clock.may_have_passed(own_ms));
                 }
+                ms if matches(element, value) && is_same_deadline((ms >= 0).then_some(ms), own_ms) => {
+                    count += 1
+                }
+                _ => return Ok(None),
             }
         }
-        Ok((count, ended))
+        Ok(Some((count, ended)))
     }
 }
 

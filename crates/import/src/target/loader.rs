@@ -10,13 +10,14 @@ use skein_client::{Command, Reply, Transaction};
 use super::batches::batches;
 use super::cluster::Cluster;
 use super::compare::{Checkpoint, Comparer, Found, shows_other_value};
+use super::gate::Gates;
 use super::marker::marker_of;
 use super::pace::Pace;
 use super::writes;
 use crate::options::{Existing, Options};
 use crate::progress::{Progress, Stage};
 use crate::report::Summary;
-use crate::staging::{Entry, Spool};
+use crate::staging::{End, Entry, Spool};
 
 /// Enough to keep a leader busy while its last batch is being saved.
 const BATCHES_PER_SHARD: usize = 4;
@@ -30,6 +31,7 @@ const MAX_ATTEMPTS: usize = 20;
 
 pub(crate) struct Loader<'a> {
     cluster: Cluster,
+    gates: Gates,
     spool: Spool,
     options: &'a Options,
     progress: &'a dyn Progress,
@@ -51,6 +53,7 @@ impl<'a> Loader<'a> {
         let (reads, writes) = (Pace::new(options.rate, READS_PER_WRITE), Pace::new(options.rate, 1.0));
         Self {
             cluster,
+            gates: Gates::of(summary.databases),
             spool,
             options,
             progress,
@@ -63,6 +66,7 @@ impl<'a> Loader<'a> {
 
     /// Sets aside the keys that the cluster has already. Fails if one of them stands in the way.
     pub async fn compare_all(&self) -> Result<()> {
+        self.gates.close(&self.cluster).await?;
         if self.replaces() {
             return Ok(());
         }
@@ -70,16 +74,18 @@ impl<'a> Loader<'a> {
             let elements = elements_in(&batch);
             self.unsettled(batch).await.map(|_| self.progress.advance(elements))
         };
-        self.each_batch(Stage::Comparing, compare).await
+        self.each_batch(Stage::Comparing, compare).await?;
+        self.check_target()
     }
 
     pub async fn write_all(self) -> Result<Summary> {
         let write = async |mut batch: Vec<Entry>| {
             let first = batch[0].quoted();
             match batch[0].is_large() {
-                true => {
-                    self.write_large(batch.remove(0)).await.with_context(|| format!("cannot write {first}"))
-                }
+                true => self
+                    .write_large(batch.remove(0), None)
+                    .await
+                    .with_context(|| format!("cannot write {first}")),
                 false => self
                     .write_small(batch)
                     .await
@@ -87,6 +93,8 @@ impl<'a> Loader<'a> {
             }
         };
         self.each_batch(Stage::Writing, write).await?;
+        self.gates.close(&self.cluster).await?;
+        self.check_target()?;
         Ok(self.summary.into_inner())
     }
 
@@ -97,7 +105,10 @@ impl<'a> Loader<'a> {
         let max_elements = self.options.rate.map_or(u64::MAX, |rate| rate.get() / 10);
         let at_once = (BATCHES_PER_SHARD * usize::from(map.shards())).min(MAX_BATCHES);
         let batches = stream::iter(batches(self.spool.entries_from(0)?, map, max_elements));
-        batches.err_into().try_for_each_concurrent(at_once, |batch| work(batch)).await?;
+        batches.err_into().try_for_each_concurrent(at_once, |batch| work(batch)).await
+    }
+
+    fn check_target(&self) -> Result<()> {
         self.summary.borrow().check_target(self.options.existing == Existing::Keep)
     }
 
@@ -128,7 +139,7 @@ impl<'a> Loader<'a> {
         let mut summary = self.summary.borrow_mut();
         match found {
             Found::Same => summary.same += 1,
-            _ if self.cluster.clock.has_passed(entry.expires_at_ms) => summary.expired += 1,
+            _ if self.cluster.clock.has_passed(entry.ends_at_ms()) => summary.expired += 1,
             Found::Unfinished(checkpoint) => return Ok(Some((entry, Some(checkpoint)))),
             Found::Absent => return Ok(Some((entry, None))),
             _ if self.replaces() => return Ok(Some((entry, None))),
@@ -143,31 +154,38 @@ impl<'a> Loader<'a> {
 
     /// Writes the keys in one transaction.
     async fn write_small(&self, mut batch: Vec<Entry>) -> Result<()> {
-        let (elements, cluster) = (elements_in(&batch), self.cluster.in_database(batch[0].database()));
+        let (elements, database) = (elements_in(&batch), batch[0].database());
         self.writes.admit(batch.iter().flat_map(|entry| &entry.last_piece)).await;
         for _ in 0..MAX_ATTEMPTS {
             let expired =
-                batch.extract_if(.., |entry| self.cluster.clock.has_passed(entry.expires_at_ms)).count();
+                batch.extract_if(.., |entry| self.cluster.clock.has_passed(entry.ends_at_ms())).count();
             self.summary.borrow_mut().expired += expired as u64;
             let create = |all, entry: &Entry| writes::create(all, entry, &entry.last_piece, self.replaces());
-            if batch.is_empty() || cluster.commit(&batch.iter().fold(Transaction::new(), create)).await? {
+            let write = |transaction| batch.iter().fold(transaction, create);
+            if batch.is_empty() || self.gates.commit(&self.cluster, database, write).await? {
                 self.summary.borrow_mut().written += batch.len() as u64;
                 self.progress.advance(elements);
                 return Ok(());
             }
-            batch = self.unsettled(batch).await?.into_iter().map(|(entry, _)| entry).collect();
+            for (entry, checkpoint) in self.unsettled(std::mem::take(&mut batch)).await? {
+                match checkpoint {
+                    // It was large before some of its fields ended.
+                    Some(_) => self.write_large(entry, checkpoint).await?,
+                    None => batch.push(entry),
+                }
+            }
         }
         bail!("others keep creating and deleting its keys")
     }
 
-    async fn write_large(&self, entry: Entry) -> Result<()> {
-        let (mut left, mut shown) = (Some((entry, None)), 0);
+    async fn write_large(&self, entry: Entry, from: Option<Checkpoint>) -> Result<()> {
+        let (mut left, mut shown) = (Some((entry, from)), 0);
         for _ in 0..MAX_ATTEMPTS {
             let Some((entry, checkpoint)) = left else { return Ok(()) };
             if self.write_pieces(&entry, checkpoint, &mut shown).await? {
                 self.summary.borrow_mut().written += 1;
                 return Ok(());
-            } else if self.cluster.clock.may_have_passed(entry.expires_at_ms) {
+            } else if self.cluster.clock.may_have_passed(entry.ends_at_ms()) {
                 self.summary.borrow_mut().expired += 1;
                 return Ok(());
             }
@@ -181,24 +199,37 @@ impl<'a> Loader<'a> {
         let (marker, order) = (marker_of(&entry.name), entry.piece_order());
         let (mut mark, done) =
             from.map_or((None, 0), |checkpoint| (Some(checkpoint.mark), checkpoint.pieces));
-        for (count, &number) in (1..).zip(&order).skip(done) {
+        let mut written_end = End::default();
+        for (count, &number) in (1..).zip(&order) {
             let piece = self.spool.piece(entry, number)?;
-            let transaction = match &mark {
-                None => writes::create(Transaction::new(), entry, &piece, self.replaces()),
-                Some(mark) => {
-                    let fenced = Transaction::new().require_exists(&entry.name).require_equal(&marker, mark);
-                    writes::add(fenced, entry, &piece)
-                }
-            };
+            // A hash goes with the last of its fields, and those that are written may all have ended.
+            let may_be_gone = self.cluster.clock.may_have_passed(written_end.deadline_ms());
+            written_end = piece.iter().fold(written_end, End::with);
+            if count <= done {
+                continue;
+            }
             // The key's name tells an operator what is unfinished.
             let next =
                 Bytes::from([format!("{:032x} ", fastrand::u128(..)).as_bytes(), &entry.name].concat());
-            let transaction = transaction.command(match count < order.len() {
-                true => writes::expiring(Command::new("SET").key(&marker).arg(&next), entry),
-                false => Command::new("DEL").key(&marker),
-            });
+            let write = |all: Transaction| {
+                let all = match &mark {
+                    None => writes::create(all, entry, &piece, self.replaces()),
+                    Some(mark) if may_be_gone => {
+                        writes::begin(all.require_equal(&marker, mark), entry, &piece)
+                    }
+                    Some(mark) => writes::add(
+                        all.require_exists(&entry.name).require_equal(&marker, mark),
+                        entry,
+                        &piece,
+                    ),
+                };
+                all.command(match count < order.len() {
+                    true => writes::expiring(Command::new("SET").key(&marker).arg(&next), entry),
+                    false => Command::new("DEL").key(&marker),
+                })
+            };
             self.writes.admit(&piece).await;
-            if !self.cluster.in_database(entry.database()).commit(&transaction).await? {
+            if !self.gates.commit(&self.cluster, entry.database(), write).await? {
                 return Ok(false);
             }
             let more = (entry.count * count as u64 / order.len() as u64).saturating_sub(*shown);

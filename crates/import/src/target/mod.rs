@@ -3,6 +3,7 @@
 mod batches;
 mod cluster;
 mod compare;
+mod gate;
 mod groups;
 mod loader;
 mod marker;

@@ -16,6 +16,10 @@ pub(super) fn create(
 ) -> Transaction {
     let is_string = entry.value_type() == ValueType::String;
     let transaction = match replaces {
+        // What an interrupted import had written of it may have ended.
+        false if entry.has_timed_fields => {
+            transaction.require_absent(&entry.name).command(Command::new("DEL").key(marker_of(&entry.name)))
+        }
         false => transaction.require_absent(&entry.name),
         // `DEL` would read the old value, and a batch of large ones would cost too much. `SET` reads nothing.
         true if !is_string => transaction
@@ -23,8 +27,13 @@ pub(super) fn create(
             .command(Command::new("DEL").key(&entry.name).key(marker_of(&entry.name))),
         true => transaction,
     };
+    begin(transaction, entry, piece)
+}
+
+/// Adds a piece to a key that may not exist, and gives that its deadline.
+pub(super) fn begin(transaction: Transaction, entry: &Entry, piece: &[Element]) -> Transaction {
     let transaction = add(transaction, entry, piece);
-    match entry.expires_at_ms.filter(|_| !is_string) {
+    match entry.expires_at_ms.filter(|_| entry.value_type() != ValueType::String) {
         Some(deadline_ms) => {
             transaction.command(Command::new("PEXPIREAT").key(&entry.name).integer(deadline_ms))
         }
@@ -32,9 +41,9 @@ pub(super) fn create(
     }
 }
 
-/// Gives a `SET` the entry's deadline.
+/// Has the key of a `SET` end with the entry.
 pub(super) fn expiring(set: Command, entry: &Entry) -> Command {
-    entry.expires_at_ms.into_iter().fold(set, |set, deadline_ms| set.arg("PXAT").integer(deadline_ms))
+    entry.ends_at_ms().into_iter().fold(set, |set, deadline_ms| set.arg("PXAT").integer(deadline_ms))
 }
 
 pub(super) fn add(transaction: Transaction, entry: &Entry, piece: &[Element]) -> Transaction {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::{Child, Stdio};
+use std::time::Duration;
 
 use skein_cluster::Fault;
 use skein_cluster::resp::Reply;
@@ -126,4 +127,31 @@ fn a_small_value_that_replaces_a_part_of_a_large_one_is_not_added_to() {
     assert!(ends(large, false).contains(r#"for 1 key: "list""#));
     assert_eq!(words(cluster.ask("s0a", &["LLEN list"])), ["2"]);
     assert_eq!(words(cluster.ask("s0a", &["KEYS *"])), ["list"]);
+}
+
+#[test]
+fn a_batch_that_a_stalled_leader_holds_does_not_land_after_the_next_import() {
+    let cluster = Cluster::start(1);
+    let line = |key| format!(r#"{{"key":{key},"type":"string","value":1}}"#);
+    let path = cluster.scratch.path().join("keys.json");
+    std::fs::write(&path, (0..4_000).map(line).collect::<String>()).unwrap();
+    let [leader, follower, _] = cluster.replicas(0);
+    let mut killed = import(&cluster, &path).args(["--rate", "1000"]).stderr(Stdio::null()).spawn().unwrap();
+    eventually("the first key", || cluster.ask(&follower, &["GET 0"]) != Reply::Null);
+    cluster.fault(Fault::Pause, &leader);
+    // It sends a batch every 100 ms, and turns to another node only later.
+    std::thread::sleep(Duration::from_millis(150));
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+
+    succeeds(&mut import(&cluster, &path));
+    assert_eq!(cluster.ask(&follower, &["DBSIZE"]), Reply::Integer(4_000));
+    assert_eq!(cluster.ask(&follower, &["FLUSHALL"]), ok());
+    cluster.fault(Fault::Resume, &leader);
+    cluster.wait_until(skein_cluster::ClusterStatus::is_healthy);
+    for _ in 0..20 {
+        let keys = words(cluster.ask(&leader, &["KEYS [0-9]*"]));
+        assert_eq!(keys.len(), 0, "deleted keys have come back");
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }

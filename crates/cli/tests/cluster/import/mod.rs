@@ -3,6 +3,7 @@
 mod databases;
 mod dump;
 mod faults;
+mod fields;
 mod files;
 mod limits;
 mod mutated;

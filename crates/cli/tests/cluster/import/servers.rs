@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use skein_cluster::{Authority, Credentials, Ports, Spec};
 
-use skein_cluster::resp::Reply;
+use skein_cluster::resp::{Connection, Reply};
 
 use super::{Contents, ask, assert_has, contents, filled_redis, import, words};
-use crate::harness::{Cluster, SKEIN, eventually, fails_saying, ok, printed, succeeds, text};
+use crate::harness::{Cluster, SKEIN, TIMEOUT, eventually, fails_saying, ok, printed, skein, succeeds, text};
 use crate::redis::Redis;
 
 const NO_SYNC: [&str; 3] = ["--rename-command", "SYNC", ""];
@@ -178,6 +178,25 @@ fn one_locked_skein_is_copied_to_another() {
     assert_has(new.connect("s0a"), &Contents::new());
     succeeds(&mut copy(node.client.port, &old, "app"));
     assert_has(new.connect("s0a"), &contents(redis.connect()));
+}
+
+#[test]
+fn a_restricted_user_of_the_source_must_name_each_database() {
+    let (old, new) = (Cluster::start_like(Spec { locked: true, ..Spec::default() }, 1), Cluster::start(1));
+    assert_eq!(old.ask("s0a", &["SELECT 3", "RPUSH shop:jobs mail"]), Reply::Integer(1));
+    for (user, limit) in [("some", "--databases 0,3"), ("shop", "--keys shop:*")] {
+        succeeds(&mut skein(old.local.dir(), &format!("user {user} --role read-write {limit}")));
+        succeeds(Command::new("kill").args(["-HUP", &old.local.pid("s0a").unwrap().to_string()]));
+        let login = Credentials::load(Authority::at(old.local.dir()).credentials_path(user)).unwrap();
+        let address = &old.node("s0a").client;
+        eventually("the user", || Connection::open_as(address, Some(&login), TIMEOUT).is_ok());
+        let mut copy =
+            import(&new, format!("rediss://{user}:{}@127.0.0.1:{}", login.password(), address.port));
+        copy.arg("--source-ca").arg(old.local.dir().join("keys/ca.pem"));
+        fails_saying(&mut copy, "may not read every key");
+        succeeds(copy.args(["--db", "3", "--into-db", "3"]));
+        assert_eq!(new.ask("s0a", &["SELECT 3", "LPOP shop:jobs"]), text("mail"));
+    }
 }
 
 #[test]
