@@ -76,7 +76,7 @@ impl Op {
 /// Whether the step at this index is a write with open values, whose output nobody gets.
 pub(super) fn is_open(steps: &[Step], at: usize) -> bool {
     let is_dropped = steps.get(at + 1).is_some_and(|next| next.op == Op::Expect(Expected::Success));
-    (is_dropped || !steps[at].op.is_observed()) && steps[at].op.without_values().is_some()
+    (is_dropped || !steps[at].op.traits().is_observed) && steps[at].op.without_values().is_some()
 }
 
 impl Part {

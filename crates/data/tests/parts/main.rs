@@ -11,6 +11,7 @@ mod joining;
 mod lifetimes;
 mod msetnx;
 mod plain;
+mod recording;
 mod scratch;
 mod steps;
 mod streams;
