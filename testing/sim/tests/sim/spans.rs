@@ -59,6 +59,6 @@ fn sell_through_a_pause(pause_ms: usize) -> TestResult<[bool; 2]> {
 
 #[test]
 fn a_sale_whose_read_is_withdrawn_does_not_write_in_the_deciders_run() -> TestResult {
-    let seen = (150..190).map(sell_through_a_pause).collect::<TestResult<Vec<_>>>()?;
+    let seen = (0..40).map(sell_through_a_pause).collect::<TestResult<Vec<_>>>()?;
     ensure(seen.contains(&[true, true]), seen)
 }
