@@ -8,7 +8,7 @@ A model testing hot sales killed a lender's leader while a sale with a `PUBLISH`
 
 ## Cause
 
-A lender skipped any inherited part whose verdict its data contradicted. That was [meant for a forced recovery](lender-stops-after-a-forced-recovery.md), but a plain failover met the condition too. So any bug that caused a contradiction, here a lost count of subscribers, became lost data. Without the failover the leader logged the part, and every replica stopped.
+A lender skipped any inherited part whose verdict its data contradicted. That was [meant for a forced recovery](lender-stops-after-a-forced-recovery.md), but a plain failover met the condition too. So any bug that caused a contradiction, here [a lost count](revised-part-loses-its-count.md), became lost data. Without the failover the leader logged the part, and every replica stopped.
 
 ## Fix
 

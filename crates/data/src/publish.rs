@@ -1,5 +1,7 @@
 //! Messages on channels. A channel belongs to its slot's shard, and shares the lock of the key with its name.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Blob, Headcount, Op, Output, Part, Publish, Question, Step, Verdict};
@@ -26,6 +28,25 @@ impl Part {
     /// Whether it has a [`Publish`].
     pub fn publishes(&self) -> bool {
         self.steps.iter().any(|step| matches!(step.op, Op::Publish(_)))
+    }
+
+    /// For a [revision](crate::script::fits): the same part with the answers that a leader has written into the `proposed` one, unless it has
+    /// them all. A decider does not know those.
+    pub fn with_answers_of(&self, proposed: &Self) -> Option<Self> {
+        let counts = BTreeMap::from_iter(proposed.steps.iter().filter_map(|step| {
+            let Op::Publish(publish) = &step.op else { return None };
+            Some((step.position, Output::Integer(publish.receivers.into())))
+        }));
+        let mut answered = None;
+        for (at, step) in self.steps.iter().enumerate() {
+            if let Some(count) = counts.get(&step.position)
+                && Step::question(&self.steps[at..]).is_some()
+                && let Some(op) = step.op.answered(Some(count.clone()))
+            {
+                answered.get_or_insert_with(|| self.clone()).steps[at].op = op;
+            }
+        }
+        answered
     }
 
     /// What it publishes, if these are the verdicts of all its transaction's shards.

@@ -116,4 +116,16 @@ impl Proposed {
         let own = self.destinations.iter().position(|&shard| shard == self.timestamp.shard);
         &decision.verdicts[own.expect("only a destination proposes")]
     }
+
+    /// The part that is delivered in place of this one, if `decision` revises it. It keeps this shard's counts of subscribers.
+    #[inline]
+    pub fn revised_part(&self, decision: &Decision) -> Option<Packed> {
+        let revision = decision.revision(self.timestamp.shard)?;
+        if !matches!(self.own_verdict(decision), Verdict::Yes(outputs) if !outputs.is_empty()) {
+            return Some(revision.clone());
+        }
+        let new = crate::PreparedPart::from(revision);
+        let answered = new.publishes().then(|| new.with_answers_of(&self.part.unpack())).flatten();
+        Some(answered.map_or_else(|| revision.clone(), |part| new.with_steps_of(part).packed().clone()))
+    }
 }

@@ -158,8 +158,8 @@ impl TxnTable {
                     let proposed =
                         latest.take().map(|(_, proposed)| proposed).or_else(|| self.open.remove(&id));
                     let mut proposed = proposed.expect("only what was proposed is delivered");
-                    if let Some(part) = decision.revision(proposed.timestamp.shard) {
-                        proposed.part = part.clone();
+                    if let Some(part) = proposed.revised_part(&decision) {
+                        proposed.part = part;
                     }
                     proposed.window.token_clock_ms += token_delay_ms;
                     self.window.token_clock_ms =

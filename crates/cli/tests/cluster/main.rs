@@ -52,6 +52,7 @@ mod queues;
 mod redis;
 mod repair;
 mod replies;
+mod rescues;
 mod returning;
 mod rollbacks;
 mod rolling;

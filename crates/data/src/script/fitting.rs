@@ -12,9 +12,12 @@ use crate::{
 };
 
 impl Transaction {
-    /// Whether the shard that decides its scripts last may give the other shards new steps.
+    /// Whether the shard that decides its scripts last may give the other shards new steps. Release 0.4.0 stops at a revised part that
+    /// counts subscribers.
     pub fn may_be_revised(&self) -> bool {
-        !self.is_batch() && self.scripts().all(|eval| eval.level >= Level::DATABASES)
+        let counts = || (0..self.steps.len()).any(|at| Step::question(&self.steps[at..]).is_some());
+        let level = self.scripts().map(|eval| eval.level).min().unwrap_or(Level::NEWEST);
+        !self.is_batch() && level >= Level::DATABASES && (level >= Level::FIXES || !counts())
     }
 }
 

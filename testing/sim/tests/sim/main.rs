@@ -2,6 +2,7 @@
 //! exactly one delay and nothing else takes any time.
 
 mod absences;
+mod announced_sales;
 mod backlogs;
 mod batch_lines;
 mod batches;
