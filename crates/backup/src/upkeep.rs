@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::archive::{Archive, Chain, RunId, Span};
@@ -96,10 +96,15 @@ impl Plan {
             let cannot_finish = !is_unreadable && archive.place.has(&run.closing()).await?;
             runs.extend((is_dead || cannot_finish).then_some(run));
         }
-        Ok(Self {
-            runs: &runs - &needed,
-            bases: &BTreeSet::from_iter(archive.chains.values().map(Chain::base)) - &kept,
-        })
+        let runs = &runs - &needed;
+        // Only its head could tell which runs it rests on.
+        if let Some((_, error)) = archive.unreadable.iter().find(|(run, _)| !runs.contains(run)) {
+            ensure!(
+                !runs.iter().any(|run| archive.chains.contains_key(run)),
+                "nothing was deleted, since a backup that is to be kept may need it: {error:#}"
+            );
+        }
+        Ok(Self { runs, bases: &BTreeSet::from_iter(archive.chains.values().map(Chain::base)) - &kept })
     }
 }
 
@@ -144,6 +149,19 @@ mod tests {
             assert_eq!(place.prune(Duration::ZERO, &quiet()).await?.0, 2);
             place.verify(&quiet()).await?;
         }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn no_base_is_pruned_while_a_recent_run_that_may_need_it_cannot_be_read() -> Result<()> {
+        let (place, [base, recent, latest]) = (Place::in_memory(), [1, 2, 3].map(RunId));
+        write(&place, base, SLOTS - 1, &[]).await?;
+        write(&place, latest, SLOTS - 1, &[]).await?;
+        place.put(&recent.head(1), &"no chain").await?;
+        crate::finished::note(&place, 0, (recent, 1)).await?;
+        let pruned = place.prune(Duration::from_secs(60), &quiet()).await;
+        assert!(place.has(&base.base()).await?, "the base has been deleted");
+        assert!(format!("{:#}", pruned.unwrap_err()).contains("cannot be read"));
         Ok(())
     }
 
