@@ -168,13 +168,13 @@ impl Verdict {
 }
 
 impl Answer {
-    /// What is left of it without these steps.
+    /// What is left of it once some shard has withdrawn, without these steps. A shard that has not voted yes releases all its keys, even if none is dropped.
     pub fn without<'a>(self, dropped: impl Iterator<Item = &'a Step>) -> Self {
         let place = |step: &Step| if step.is_in_batch() { step.member() } else { step.position };
         let mut withdrawn = Vec::from_iter(dropped.map(place));
         withdrawn.sort_unstable();
         match self {
-            _ if withdrawn.is_empty() => self,
+            Self::Committed(_) | Self::Batch(_) if withdrawn.is_empty() => self,
             Self::Committed(_) | Self::Batch(_) => {
                 Self::Partial(Box::new(PartialAnswer { whole: self, withdrawn }))
             }

@@ -24,15 +24,16 @@ impl Delegate {
         let Some(attempt) = self.attempt_mut(id, cx) else { return };
         let has_all = !attempt.job.shards().any(|shard| attempt.awaits_fate(shard));
         let Some(decision) = attempt.decision.take_if(|_| has_all) else { return };
-        let mut dropped = Vec::new();
+        let mut answer = Answer::of(&decision.verdicts);
         if attempt.fates.values().any(|healthy| !healthy.is_empty()) {
+            let mut dropped = Vec::new();
             for (_, part) in &attempt.job.parts {
                 let mut sharing = part.sharing().expect("it is loose").clone();
                 sharing.fates.clone_from(&attempt.fates);
                 dropped.extend(part.steps.iter().filter(|step| sharing.drops(step) == Some(true)));
             }
+            answer = answer.without(dropped.into_iter());
         }
-        let answer = Answer::of(&decision.verdicts).without(dropped.into_iter());
         self.conclude_decided(id, &decision, answer, cx);
     }
 }

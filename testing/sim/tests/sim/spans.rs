@@ -1,9 +1,12 @@
 //! A shard withdraws by the spans of the node's run, while the decider may run the scripts again. The keys `b` and `c` lie on shards 0 and 1.
 
-use skein_protocol::Mark;
+use skein_data::script::Expected;
+use skein_data::{Answer, Key, Op, Output, Step, Transaction};
+use skein_protocol::{Evidence, Mark, Message, Prepared};
 use skein_sim::sessions::Sessions;
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
+use crate::unchecked::{UncheckedCluster, key, nodes};
 
 /// It reads a fare on shard 1, and writes on shard 0 unless the train is sold out.
 const SELL: &str = "EVAL \"local fare = redis.call('GET', 'c') \
@@ -61,4 +64,41 @@ fn sell_through_a_pause(pause_ms: usize) -> TestResult<[bool; 2]> {
 fn a_sale_whose_read_is_withdrawn_does_not_write_in_the_deciders_run() -> TestResult {
     let seen = (0..40).map(sell_through_a_pause).collect::<TestResult<Vec<_>>>()?;
     ensure(seen.contains(&[true, true]), seen)
+}
+
+/// Shard 0 votes stale on a script that also writes on shard 1, so nothing of it can be dropped. It withdraws all the same if shard 1
+/// `fails`, and releases its key. A script that is answered from both shards' records must not get those.
+fn stale_answer(fails: bool) -> Option<Answer> {
+    let mut cluster = UncheckedCluster::new(settings(3));
+    let (slots, delegate) = (settings(3).slots, nodes(2, "a")[0]);
+    assert!(cluster.set(delegate, &[0, 1], "new", 3_000));
+    let steps = [
+        (0, key(&slots, 0), Op::Get),
+        (0, key(&slots, 0), Op::Expect(Expected::Output(Output::Nil))),
+        (1, key(&slots, 1), Op::Set("sold".into())),
+        (9, Key::data("{c}other"), Op::Set("sold".into())),
+    ];
+    let steps = Vec::from(steps.map(|(position, key, op)| Step { position, key, op }));
+    let mut request = Prepared::new(Transaction { steps, token: None }, &slots);
+    request.mark_shared(|| Some(vec![0, 9]));
+    let ticket = cluster.submit(delegate, request);
+    if fails {
+        cluster.loses = |message| match message {
+            Message::Evidence(Evidence::Vote(vote)) => vote.verdict.staleness().is_none(),
+            other => matches!(other, Message::Evidence(Evidence::Outcome(..))),
+        };
+        cluster.run(20);
+        cluster.isolated.extend(nodes(1, "abc"));
+        cluster.run(2_000);
+        cluster.loses = |_| false;
+        assert!(cluster.set(delegate, &[0], "newer", 1_000), "its key is not released");
+        cluster.isolated.clear();
+    }
+    cluster.answer(ticket, 10_000)
+}
+
+#[test]
+fn records_from_before_a_withdrawal_answer_no_script() {
+    assert!(matches!(stale_answer(false), Some(Answer::Stale(snapshots)) if !snapshots.is_empty()));
+    assert_eq!(stale_answer(true), Some(Answer::Stale(Box::default())));
 }
