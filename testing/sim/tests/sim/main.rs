@@ -55,6 +55,7 @@ mod key_events;
 mod lagging_replicas;
 mod late_parts;
 mod late_writes;
+mod lent_collisions;
 mod listings;
 mod load;
 mod loans;
