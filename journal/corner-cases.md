@@ -61,6 +61,7 @@ The manual now keeps what a user acts on. The rules below are as binding, but fe
 - A subscriber is disconnected after about 5 s in which its node cannot reach a channel's shard. If that node's peers cannot either, a subscriber with channels on other shards stays, and gets those.
 - A subscriber counts from before the reply to its `SUBSCRIBE` until before the reply to its `UNSUBSCRIBE`.
 - Nobody waits for a silent node. Its subscribers count for 5 s more, or about a second if its connections have closed. After lost packets, or while a leader is silent, a count can be half a second behind.
+- A subscriber to keyspace events is also disconnected if a leader has written without knowing of it, as after 5 s of its node's silence. Only a name that begins with `__key` is owed them, and not the pattern `*`.
 - A script's counts are from some moment during its request.
 - `PUBSUB` asks the channels' shards. `PUBSUB CHANNELS` needs all of them, and fails above 8 MiB of names.
 - Beyond about a million channels or 30,000 patterns on a shard, a new subscriber is refused and disconnected.

@@ -16,7 +16,7 @@ Spring's indexed sessions send `CONFIG SET notify-keyspace-events`, and then lis
 | A setting in every shard's log | It needs a new control, and a rule for shards that are added, restored or down. |
 | **Subscribing** | Chosen. Nodes already report their subscribers to every replica, so one more topic tells a leader that somebody listens. `CONFIG SET` only checks its flags. |
 
-The price is that a leader which has just restarted logs no events until the nodes have reported again, and no subscriber is told of that gap. Redis promises no more. The feed marks expiries for those who must miss none.
+The price is that a leader which has just restarted logs no events until the nodes have reported again. Since level 5, such a gap [disconnects the subscribers](bugs/subscriber-silently-misses-key-events.md).
 
 ## How they travel
 
@@ -25,9 +25,9 @@ One message is logged, and the subscriber's node makes both of Redis's from it. 
 
 ## Which
 
-`del`, `expired` and `hexpired` follow from a part's writes and outputs. The others, such as `set` and `lpush`, are commands' names, which no shard knows. They are not sent, whatever the flags say.
+`del`, `expired` and `hexpired` follow from [a second run](bugs/overwritten-key-has-no-expiry.md) of a part's writes. The others, such as `set` and `lpush`, are commands' names, which no shard knows. They are not sent, whatever the flags say.
 
-A transaction that deletes a key and writes it again sends nothing, and pipelined commands can share one. The old name of a `RENAME` gets `del`.
+The old name of a `RENAME` gets `del`.
 
 ## How soon
 
@@ -38,6 +38,6 @@ An alarm for idle leaders was built too, and removed: its mutant survived, as th
 
 Directed simulations catch three mutants. Another, which let controls announce deletions, had survived. It changed nothing, since a leader's run of a control has no writes. So that check is gone, and two tests hold that a move neither announces nor logs a deletion.
 
-In [the runs with holds](field-lifetimes.md#checks) no event may be early, made up or repeated, and only a fault may lose one.
+In [the runs with holds](field-lifetimes.md#checks) no event may be early, made up or repeated, and none may be lost while its subscriber stays connected.
 
 `scripts/stock-clients --only spring-session` runs Spring Session 4.0 with `@EnableRedisIndexedHttpSession` and no settings, through the death of a leader. It finds sessions by their user, and each is announced once as deleted or expired. Nothing had to change for it.

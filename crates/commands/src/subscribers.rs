@@ -12,6 +12,9 @@ use skein_data::{Acl, Blob, Glob, KEY_EVENT_PREFIX, Map, Publication, SLOTS, Top
 /// The work of trying a pattern, besides reading the channel's name.
 pub(crate) const MATCH_BYTES: usize = 32;
 
+/// Closed connections add to the changes that wait to be taken only up to this number.
+const FORGOTTEN_AT_ONCE: usize = 1 << 10;
+
 /// The three families of subscriptions, whose names have nothing to do with each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Kind {
@@ -50,6 +53,8 @@ struct Tables {
     globs: BTreeMap<Blob, Box<Glob>>,
     by_client: Map<u64, BTreeSet<(Kind, Blob)>>,
     changed: BTreeSet<(Kind, Blob)>,
+    /// What connections that have closed still have in `by_name`.
+    closed: Vec<(u64, BTreeSet<(Kind, Blob)>)>,
 }
 
 impl Tables {
@@ -83,6 +88,22 @@ impl Subscribers {
     /// Whether there has been a change since the last call. The caller must then see to [`take_changes`](Self::take_changes).
     pub fn take_news(&self) -> bool {
         self.has_news.load(Relaxed) && self.has_news.swap(false, Relaxed)
+    }
+
+    /// Forgets some subscriptions of connections that have closed. Returns whether any are left, for which the caller must call again.
+    pub fn forget_closed(&self) -> bool {
+        if self.read().closed.is_empty() {
+            return false;
+        }
+        let mut tables = self.change();
+        for _ in tables.changed.len()..FORGOTTEN_AT_ONCE {
+            let Some((client, names)) = tables.closed.last_mut() else { break };
+            match (*client, names.pop_first()) {
+                (client, Some((kind, name))) => tables.forget(client, kind, &name),
+                (_, None) => drop(tables.closed.pop()),
+            }
+        }
+        !tables.closed.is_empty()
     }
 
     /// The topics whose subscribers have changed since the last call, and how many they have now.
@@ -124,6 +145,16 @@ impl Subscribers {
             .into_iter()
             .flatten()
             .any(|(kind, name)| overlaps(kind.slots(name)))
+    }
+
+    /// Whether any of the client's subscriptions asks for keyspace events.
+    pub fn asks_for_key_events(&self, client: u64) -> bool {
+        let tables = self.read();
+        let first = |kind| tables.by_client.get(&client)?.range((kind, Blob::new(KEY_EVENT_PREFIX))..).next();
+        [Kind::Channel, Kind::Pattern]
+            .into_iter()
+            .filter_map(first)
+            .any(|(kind, name)| kind.asks_for_key_events(name))
     }
 
     /// Whether the client has subscriptions, and all their channels are in these slots, which must not overlap.
@@ -311,7 +342,7 @@ impl Subscribers {
     }
 }
 
-/// One connection's subscriptions, which end when this is dropped.
+/// One connection's subscriptions. Once this is dropped, they are [forgotten](Subscribers::forget_closed) little by little.
 pub(crate) struct Subscriber {
     all: Subscribers,
     client: u64,
@@ -348,13 +379,38 @@ impl Subscriber {
             tables.by_client.entry(self.client).or_default().remove(&(kind, name.clone()));
         }
     }
-}
 
-impl Drop for Subscriber {
-    fn drop(&mut self) {
+    /// Ends all at once, for a connection that stays.
+    pub fn leave(self) {
         let mut tables = self.all.change();
         for (kind, name) in tables.by_client.remove(&self.client).unwrap_or_default() {
             tables.forget(self.client, kind, &name);
         }
     }
+}
+
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        let mut tables = self.all.change();
+        let names = tables.by_client.remove(&self.client);
+        tables.closed.extend(names.map(|names| (self.client, names)));
+    }
+}
+
+#[test]
+fn a_closed_connections_subscriptions_are_handed_over_a_few_at_a_time() {
+    let (all, names) = (Subscribers::default(), Vec::from_iter((0..5_000).map(|it| it.to_string().into())));
+    let subscriber = all.enter(1);
+    subscriber.add(Kind::Channel, &names);
+    all.take_changes();
+    drop(subscriber);
+    let (mut is_behind, mut ended) = (true, 0);
+    while is_behind {
+        // A frontend may take several turns before the replica has one.
+        is_behind = [(); 3].map(|()| all.forget_closed())[2];
+        let changes = all.take_changes();
+        assert!(changes.len() <= FORGOTTEN_AT_ONCE && changes.iter().all(|(_, count)| *count == 0));
+        ended += changes.len();
+    }
+    assert_eq!(ended, names.len());
 }

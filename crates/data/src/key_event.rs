@@ -2,10 +2,17 @@
 //!
 //! The key's own leader logs one beside the delivery, as if it were on a shard channel. A subscriber's node makes Redis's two messages of that.
 
-use crate::{
-    Blob, Database, ExpiryOp, InSlot, Key, Output, Part, Publication, SLOTS, Space, Topic, Verdict, Write,
-    parse_integer, slot_of,
-};
+use std::collections::BTreeSet;
+
+use crate::change::rerun::{Writers, executor_for, expires, overwriting};
+use crate::executor::Executor;
+use crate::expiry::Expired;
+use crate::limits::MAX_COST_BYTES;
+use crate::{Applied, Blob, Database, InSlot, Key, Output, Part, Publication, SLOTS, Space, Step, StepError};
+use crate::{Timestamp, TokenWindow, Topic, Verdict, View, parse_integer, slot_of};
+
+/// The events of a part stay unknown if finding them costs more. The part itself may have cost half of this.
+const EVENTS_COST_BYTES: u64 = 2 * MAX_COST_BYTES;
 
 const BY_EVENT: &[u8] = b"__keyevent@";
 const BY_KEY: &[u8] = b"__keyspace@";
@@ -31,34 +38,63 @@ fn in_channel<'a>(prefix: &[u8], channel: &'a [u8]) -> Option<(Database, &'a [u8
     Some((Database::new(parse_integer(number)?)?, rest.strip_prefix(b"__:")?))
 }
 
-impl Part {
-    /// The events for its settled `writes`. A leader's run of a control has no writes, so the rows that a move deletes have no events.
+impl Applied {
+    /// Works out its [`key_events`](Self::key_events) on the view on which it has run, given the verdicts of all shards. Returns the
+    /// cost in bytes, or `None` if the view has [missed](View::misses) a record. That may be one which the part only overwrites.
     #[cold]
-    pub fn key_events(&self, verdicts: &[Verdict], writes: &[Write]) -> Vec<Publication> {
+    pub fn find_key_events(
+        &mut self,
+        part: &Part,
+        moment: (TokenWindow, Timestamp),
+        verdicts: Option<&[Verdict]>,
+        view: &impl View,
+    ) -> Option<u64> {
+        let writers = Writers::of(part, verdicts.unwrap_or(std::slice::from_ref(&self.verdict)));
+        let (mut executor, misses) = (executor_for(part, moment, view), view.miss_count());
+        executor.allowance_bytes = EVENTS_COST_BYTES;
+        let (mut events, mut thinned) = (Vec::new(), BTreeSet::new());
         let event = |key: &Key, name: &str| Publication {
             channel: channel(BY_EVENT, key.database, name.as_bytes()),
             is_sharded: true,
             message: key.name.clone(),
         };
-        let deleted = writes.iter().filter(|(key, record)| key.space == Space::Data && record.is_none());
-        let mut deleted = Vec::from_iter(deleted.map(|(key, _)| key));
-        let mut events = Vec::new();
-        let expiries = self.steps.iter().filter(|step| matches!(step.expiry_op(), Some(ExpiryOp::Expire(_))));
-        for step in expiries.filter(|_| Verdict::are_applied(verdicts)) {
-            let has_output = |number| {
-                let output = (step.position, Output::Integer(number));
-                verdicts.iter().any(|verdict| matches!(verdict, Verdict::Yes(all) if all.contains(&output)))
+        for step in part.steps.iter().filter(|step| part.control().is_none() && writers.includes(step)) {
+            // An expiry's output says what it has done, so it need not run again.
+            let names = match expires(step).map(|_| writers.output(step)) {
+                Some(Some(Output::Integer(1))) => &["expired"][..],
+                Some(Some(Output::Integer(2..))) => {
+                    thinned.insert(&step.key);
+                    &["hexpired"]
+                }
+                Some(_) => &[],
+                // A script may have caught the error of a step.
+                None => events_of(&mut executor, step).unwrap_or_default(),
             };
-            if has_output(1) {
-                deleted.retain(|&key| *key != step.key);
-                events.push(event(&step.key, "expired"));
-            } else if has_output(2) || has_output(3) {
-                events.push(event(&step.key, "hexpired"));
+            if executor.is_exhausted {
+                break;
             }
+            events.extend(names.iter().map(|name| event(&step.key, name)));
         }
-        events.extend(deleted.into_iter().map(|key| event(key, "del")));
-        events
+        let emptied = self.writes.iter().filter(|(key, record)| record.is_none() && thinned.contains(key));
+        events.extend(emptied.map(|(key, _)| event(key, "del")));
+        self.key_events = (!executor.is_exhausted).then(|| events.into());
+        (view.miss_count() == misses).then(|| executor.cost().total_bytes())
     }
+}
+
+/// Runs a step, and names its events.
+fn events_of(
+    executor: &mut Executor,
+    Step { key, op, .. }: &Step,
+) -> Result<&'static [&'static str], StepError> {
+    let is_deleted = |it: &Executor| key.space == Space::Data && matches!(it.written.get(key), Some(None));
+    let was_deleted = is_deleted(executor);
+    Ok(match overwriting(executor, key, |executor| executor.step(key, op))?.0 {
+        Expired::Key => &["expired"],
+        Expired::LastFields => &["hexpired", "del"],
+        _ if is_deleted(executor) && !was_deleted => &["del"],
+        _ => &[],
+    })
 }
 
 impl Publication {

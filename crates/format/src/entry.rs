@@ -60,6 +60,8 @@ pub enum Entry {
     Vote(TxnId, Box<Verdict>),
     /// The next delivery or skip, in the same block, is of a part that was withdrawn with this fate.
     Withdrawn(Destinations),
+    /// As [`Published`](Self::Published), and with all keyspace events of that delivery, which may be none. Since level 5.
+    Announced(Vec<skein_data::Publication>),
 }
 
 impl Entry {

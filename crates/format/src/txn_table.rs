@@ -9,7 +9,7 @@ use skein_data::{Map, ShardId, ShardState, TokenWindow, deletion_floor};
 
 use crate::{
     Ballot, Checkpoint, Decision, Delivery, Destinations, Edge, Ended, EndedTxns, Entry, History, Horizon,
-    Issuer, Outcome, Position, Proposed, TimeReading, TokenHistory, TxnId, encode,
+    Issuer, Outcome, Position, Proposed, Published, TimeReading, TokenHistory, TxnId, encode,
 };
 
 /// About what the transaction table keeps of a transaction besides its part.
@@ -134,19 +134,20 @@ impl TxnTable {
         entries: impl Iterator<Item = Entry>,
         deliveries: &mut Vec<Delivery>,
         skipped: &mut Vec<(TxnId, Destinations)>,
-        published: &mut Vec<skein_data::Publication>,
+        published: &mut Published,
     ) {
         assert_eq!(position.index, self.position.index + 1, "blocks are applied in order, without gaps");
         self.position = position;
         // A transaction that ran at once is delivered by the very next entry, so it is not inserted into `open`.
         let mut latest: Option<(TxnId, Proposed)> = None;
-        let mut fate = None;
+        let (mut fate, mut is_announced) = (None, false);
         for entry in entries {
             let stays_open =
                 |(id, _): &mut (TxnId, _)| !matches!(&entry, Entry::Deliver { id: other, .. } if other == id);
             if let Some((id, proposed)) = latest.take_if(stays_open) {
                 self.open.insert(id, proposed);
             }
+            is_announced |= matches!(entry, Entry::Announced(_));
             match entry {
                 Entry::Propose(id, proposed) => {
                     self.highest = self.highest.max(proposed.timestamp.counter);
@@ -165,6 +166,7 @@ impl TxnTable {
                     self.window.token_clock_ms =
                         self.window.token_clock_ms.max(proposed.window.token_clock_ms);
                     self.end_decided(id, &mut proposed, decision.clone(), fate.take());
+                    published.lacks_events |= !std::mem::take(&mut is_announced);
                     let (index, is_certified) = (position.index, false);
                     deliveries.push(Delivery { id, index, proposed, decision, cost_bytes, is_certified });
                 }
@@ -187,7 +189,7 @@ impl TxnTable {
                     *part = part.with_vote(&verdict);
                 }
                 Entry::Withdrawn(healthy) => fate = Some(healthy),
-                Entry::Published(messages) => published.extend(messages),
+                Entry::Published(all) | Entry::Announced(all) => published.messages.extend(all),
                 Entry::Slots(state) => self.shard_state = state,
                 Entry::Tick { clock, window, records_until_ms, nonce } => {
                     self.highest = self.highest.max(clock);

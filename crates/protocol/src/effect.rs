@@ -214,6 +214,8 @@ pub enum Heard {
     Messages(Arc<[Publication]>),
     /// Messages on the channels of these slots may be lost.
     Missed(RangeInclusive<u16>),
+    /// Keyspace events may be lost, because a leader has not recorded them.
+    MissedKeyEvents,
     /// The shard of these slots has left a check unanswered. This is repeated until it answers.
     Silence(RangeInclusive<u16>),
     /// The shards of these slots, which are in order, have been silent for so long that they count as down.

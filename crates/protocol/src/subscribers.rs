@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use skein_data::limits::ELEMENT_OVERHEAD_BYTES;
-use skein_data::{Blob, Glob, Output, Part, Publication, Question, Topic, Verdict, Write};
+use skein_data::{Blob, Glob, Output, Question, Topic};
 
 /// The work of looking at a topic, besides reading a name.
 pub(crate) const LOOK_BYTES: usize = 64;
@@ -38,16 +38,6 @@ impl Totals {
 
     pub fn compiled_bytes(&self) -> u64 {
         (self.patterns.len() * size_of::<Glob>()) as u64
-    }
-
-    /// What a delivered part publishes: its own messages, and the keyspace events that somebody has asked for.
-    #[inline]
-    pub fn publications(&self, part: &Part, verdicts: &[Verdict], writes: &[Write]) -> Vec<Publication> {
-        let mut all = part.publications(verdicts);
-        if self.wants_key_events() {
-            all.extend(part.key_events(verdicts, writes));
-        }
-        all
     }
 
     /// One node's count has changed.

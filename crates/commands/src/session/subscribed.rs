@@ -26,10 +26,18 @@ impl Change {
         match self.effect {
             Effect::Add(_) | Effect::Confirm { .. } => {}
             Effect::Remove => subscriber.iter().for_each(|all| all.remove(self.kind, &self.names)),
-            Effect::RemoveLast => *subscriber = None,
-            Effect::Reset => (*subscriber, *watches) = Default::default(),
+            Effect::RemoveLast | Effect::Reset => subscriber.take().into_iter().for_each(Subscriber::leave),
+        }
+        if self.effect == Effect::Reset {
+            *watches = Watches::default();
         }
     }
+}
+
+/// The reply to a change that has been made, with the messages that wait behind it.
+fn held_reply(pipeline: &mut Pipeline) -> Option<&mut Vec<u8>> {
+    let Work::Subscribe(change) = pipeline.first_work()? else { return None };
+    (matches!(change.effect, Effect::Confirm { .. }) && !change.reply.is_empty()).then_some(&mut change.reply)
 }
 
 impl Session {
@@ -65,24 +73,22 @@ impl Session {
         }
     }
 
+    /// Whether it has changed its subscriptions, and has not told its client yet.
+    pub fn holds_confirmation(&mut self) -> bool {
+        held_reply(&mut self.pipeline).is_some()
+    }
+
     /// Gives it a message of which it is a [receiver](crate::Search::receivers).
     pub fn deliver(&mut self, publication: &Publication, pattern: Option<&Blob>) {
         if self.phase == Phase::Dropped || !self.pipeline.may_hear(publication) {
             return;
         }
         let protocol = self.interpreter.protocol();
-        if let Some(Work::Subscribe(change)) = self.pipeline.first_work()
-            && matches!(change.effect, Effect::Confirm { .. })
-            && !change.reply.is_empty()
-        {
-            if change.reply.len() + publication.size_bytes() <= HELD_BYTES {
-                return write_message(
-                    publication,
-                    pattern,
-                    &mut Writer { bytes: &mut change.reply, protocol },
-                );
+        if let Some(reply) = held_reply(&mut self.pipeline) {
+            if reply.len() + publication.size_bytes() <= HELD_BYTES {
+                return write_message(publication, pattern, &mut Writer { bytes: reply, protocol });
             }
-            self.output.tail().append(&mut change.reply);
+            self.output.tail().append(reply);
         }
         write_message(publication, pattern, &mut Writer { bytes: self.output.tail(), protocol });
         self.has_answer = true;

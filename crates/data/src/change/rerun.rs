@@ -39,12 +39,16 @@ impl<'a> Writers<'a> {
 
     /// Whether it is an expiry that its transaction had no room for.
     fn was_skipped(&self, step: &Step) -> bool {
-        let has_nil = |verdict: &Verdict| {
-            let Verdict::Yes(outputs) = verdict else { return false };
-            let found = outputs.binary_search_by_key(&step.position, |(position, _)| *position);
-            found.is_ok_and(|at| outputs[at].1 == Output::Nil)
-        };
-        expires(step).is_some() && self.verdicts.iter().any(has_nil)
+        expires(step).is_some() && self.output(step) == Some(&Output::Nil)
+    }
+
+    /// That of a step which is in no batch.
+    pub fn output(&self, step: &Step) -> Option<&'a Output> {
+        self.verdicts.iter().find_map(|verdict| {
+            let Verdict::Yes(outputs) = verdict else { return None };
+            let at = outputs.binary_search_by_key(&step.position, |(position, _)| *position).ok()?;
+            Some(&outputs[at].1)
+        })
     }
 }
 
@@ -53,35 +57,35 @@ pub(crate) fn expires(step: &Step) -> Option<u64> {
     if let Some(&ExpiryOp::Expire(deadline_ms)) = step.expiry_op() { Some(deadline_ms) } else { None }
 }
 
-impl<'a> Executor<'a> {
-    /// It is exhausted only if the view gives up.
-    pub(crate) fn for_rerun(
-        part: &Part,
-        (window, timestamp): (TokenWindow, Timestamp),
-        view: &'a dyn View,
-    ) -> Self {
-        let budget = Budget { limit_bytes: u64::MAX, allowance_bytes: u64::MAX };
-        let mut executor = Executor::new(view, timestamp, window.time(), budget);
-        executor.guess_check.is_whole = part.output_quota_bytes.is_none();
-        executor
-    }
+/// An executor that is exhausted only if the view gives up.
+pub(crate) fn executor_for<'a>(
+    part: &Part,
+    (window, timestamp): (TokenWindow, Timestamp),
+    view: &'a dyn View,
+) -> Executor<'a> {
+    let budget = Budget { limit_bytes: u64::MAX, allowance_bytes: u64::MAX };
+    let mut executor = Executor::new(view, timestamp, window.time(), budget);
+    executor.guess_check.is_whole = part.output_quota_bytes.is_none();
+    executor
+}
 
-    /// Has `run` take a step on `key`. Also returns the expiry that the step has forestalled, by blindly replacing a key that had ended.
-    pub(crate) fn overwriting<T>(
-        &mut self,
-        key: &Key,
-        run: impl FnOnce(&mut Self) -> Result<T, StepError>,
-    ) -> Result<(Expired, T), StepError> {
-        let mut ended = Expired::Nothing;
-        if key.space == Space::Data && self.written.get(key).is_none() && !self.flushed.contains(key.database)
-        {
-            // No cost limit has bounded these records, so the executor must not keep them.
-            let old = self.view.try_get(key);
-            self.is_exhausted |= old.is_none();
-            self.charge(Cost::of(key, old.iter().flatten().next()).bytes)?;
-            ended = old.flatten().map_or(ended, |old| Expired::of_whole(&old, self.time.now_ms));
-        }
-        let done = run(self)?;
-        Ok((if self.written.get(key).is_some() { ended } else { Expired::Nothing }, done))
+/// Has `run` take a step on `key`. Also returns the expiry that the step has forestalled, by blindly replacing a key that had ended.
+pub(crate) fn overwriting<T>(
+    executor: &mut Executor,
+    key: &Key,
+    run: impl FnOnce(&mut Executor) -> Result<T, StepError>,
+) -> Result<(Expired, T), StepError> {
+    let mut ended = Expired::Nothing;
+    if key.space == Space::Data
+        && executor.written.get(key).is_none()
+        && !executor.flushed.contains(key.database)
+    {
+        // No cost limit has bounded these records, so the executor must not keep them.
+        let old = executor.view.try_get(key);
+        executor.is_exhausted |= old.is_none();
+        executor.charge(Cost::of(key, old.iter().flatten().next()).bytes)?;
+        ended = old.flatten().map_or(ended, |old| Expired::of_whole(&old, executor.time.now_ms));
     }
+    let done = run(executor)?;
+    Ok((if executor.written.get(key).is_some() { ended } else { Expired::Nothing }, done))
 }

@@ -134,23 +134,23 @@ impl Executor<'_> {
         self.reschedule(key, None, new_ms);
         Ok((names, new_ms.is_some_and(|new_ms| new_ms <= self.time.now_ms)))
     }
+}
 
-    /// The names of a hash's fields that have deadlines, the earliest first. They count as output, up to [`NAMED_BYTES`].
-    pub(crate) fn timed_names(&mut self, key: &Key, hash: &Record) -> Result<Vec<Blob>> {
-        let mut names = Vec::new();
-        on_hash(self, key, Some(hash), |open| {
-            open.hash.visit_items(0..open.timed_fields(), false, |hash, _, item| {
-                if hash.executor.output_bytes >= NAMED_BYTES {
-                    return Ok(ControlFlow::Break(()));
-                }
-                let name = Blob::from(&hash.open_item(item)?[1 + TIME_BYTES..]);
-                hash.executor.output_bytes += size_of::<Blob>() + name.len();
-                names.push(name);
-                Ok(ControlFlow::Continue(()))
-            })
-        })?;
-        Ok(names)
-    }
+/// The names of a hash's fields that have deadlines, the earliest first. They count as output, up to [`NAMED_BYTES`].
+pub(crate) fn timed_names(executor: &mut Executor, key: &Key, hash: &Record) -> Result<Vec<Blob>> {
+    let mut names = Vec::new();
+    on_hash(executor, key, Some(hash), |open| {
+        open.hash.visit_items(0..open.timed_fields(), false, |hash, _, item| {
+            if hash.executor.output_bytes >= NAMED_BYTES {
+                return Ok(ControlFlow::Break(()));
+            }
+            let name = Blob::from(&hash.open_item(item)?[1 + TIME_BYTES..]);
+            hash.executor.output_bytes += size_of::<Blob>() + name.len();
+            names.push(name);
+            Ok(ControlFlow::Continue(()))
+        })
+    })?;
+    Ok(names)
 }
 
 /// The version of a key as it was before the transaction. Each field that has ended since the last write counts as an add, whether or not it

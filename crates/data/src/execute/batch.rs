@@ -81,6 +81,7 @@ impl<'a, V: View> Progress<'a, V> {
             member_writes,
             true_until_ms: self.true_until_ms,
             true_since_ms: self.true_since_ms,
+            key_events: None,
             ..Applied::without_writes(verdict, self.cost, self.output_bytes)
         }
     }

@@ -5,6 +5,15 @@ use skein_data::{Handover, MoveId, Publication, ShardId, SlotRange, Topic};
 
 use crate::{Index, OriginTag};
 
+/// What a block of the log has for subscribers.
+#[derive(Clone, Debug, Default)]
+pub struct Published {
+    /// In order.
+    pub messages: Vec<Publication>,
+    /// Something was delivered without a record of its keyspace events.
+    pub lacks_events: bool,
+}
+
 /// A place in the messages of some slots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Bookmark {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skein_data::Verdict;
 
-pub use self::channels::{Bookmark, Counting, Detour, Leaving, Poll, Polled, Report, ReportId};
+pub use self::channels::{Bookmark, Counting, Detour, Leaving, Poll, Polled, Published, Report, ReportId};
 pub use self::evidence::{
     Dating, Decision, Destinations, Evidence, Fate, LentKey, Loan, Offer, Outcome, Proposal, QuorumAck,
     Validity, Vote,
@@ -93,7 +93,9 @@ impl Message {
             Self::ReadReply(_, verdict) | Self::Evidence(Evidence::Vote(Vote { verdict, .. })) => {
                 verdict.size_bytes() as u64
             }
-            Self::Notice(Notice::Polled(polled)) => polled.size_bytes() as u64,
+            Self::Notice(Notice::Polled(polled) | Notice::PolledPastGap(polled)) => {
+                polled.size_bytes() as u64
+            }
             Self::Evidence(Evidence::Outcome(_, outcome)) => outcome.size_bytes(),
             Self::Group(_, GroupMessage::Blocks { blocks, .. }) => {
                 blocks.iter().map(|block| block.payload.len() as u64).sum()
@@ -125,7 +127,7 @@ impl Message {
             | Self::Notice(Notice::Outdated(_) | Notice::Moved(..)) => "outcome",
             Self::Request(Request::Part { .. }) => "part",
             Self::Request(Request::Poll(_) | Request::Check(_))
-            | Self::Notice(Notice::Polled(_))
+            | Self::Notice(Notice::Polled(_) | Notice::PolledPastGap(_))
             | Self::Detour(_)
             | Self::Counting(_) => "channels",
             Self::Request(Request::Tick(_)) => "tick",

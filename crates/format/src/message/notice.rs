@@ -44,6 +44,8 @@ pub enum Notice {
         /// A key whose write is still under way, by its [index](skein_data::Part::key) in the part.
         being_written: Option<u32>,
     },
+    /// As [`Polled`](Self::Polled), but the log may lack keyspace events after the poll's bookmark. Since level 5.
+    PolledPastGap(Box<crate::Polled>),
 }
 
 /// A leader's warning that a request waits, or would wait, too long for one of its keys.

@@ -2,7 +2,7 @@
 //!
 //! A subscriber never has a gap in its messages. If it would, it is disconnected.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use skein_commands::script::ScriptHost;
@@ -27,6 +27,8 @@ pub(super) struct Audience {
     /// The keys of the connections that have subscribed, by serial number. Some may have closed.
     keys: Map<u64, usize>,
     joining: Map<u64, (usize, RequestId)>,
+    /// Those that did not ask for keyspace events before the subscription that they are making.
+    new_to_events: BTreeSet<u64>,
     heard: VecDeque<Heard>,
     /// How many messages of the first have been passed on.
     passed_on: usize,
@@ -69,12 +71,13 @@ impl<H: Host> Clients<H> {
         self.host.count_subscribers(Some((self.clients[key].serial, slots)));
     }
 
-    /// Nobody waits for the change when a subscriber closes.
+    /// Nobody waits for the change when a subscriber closes. Returns whether this needs another turn.
     #[inline]
-    pub(super) fn pass_on_counts(&mut self) {
-        if self.host.node().subscribers().is_some_and(Subscribers::take_news) {
-            self.host.count_subscribers(None);
-        }
+    pub(super) fn pass_on_counts(&mut self) -> bool {
+        let Some(all) = self.host.node().subscribers().filter(|all| all.take_news()) else { return false };
+        let has_more = all.forget_closed();
+        self.host.count_subscribers(None);
+        has_more
     }
 
     fn note_waiting(&mut self, key: usize, request: RequestId) {
@@ -84,6 +87,7 @@ impl<H: Host> Clients<H> {
                 |serial: u64, key: usize| clients.get(key).is_some_and(|client| client.serial == serial);
             audience.keys.retain(|&serial, key| is_open(serial, *key));
             audience.joining.retain(|&serial, (key, _)| is_open(serial, *key));
+            audience.new_to_events.retain(|serial| audience.keys.contains_key(serial));
         }
         audience.joining.insert(clients[key].serial, (key, request));
     }
@@ -105,17 +109,47 @@ impl<H: Host> Clients<H> {
                     None => self.audience.passed_on = 0,
                 },
                 Heard::Missed(slots) => self.disconnect_subscribers(slots),
+                Heard::MissedKeyEvents => self.disconnect_if_owed_events(),
                 Heard::Silence(slots) => self.note_silence(slots),
                 Heard::Outage(slots) => self.disconnect_if(|all, serial| all.hears_only(serial, slots)),
-                &Heard::Joined(serial) => self.end_joining(serial, Session::on_listening),
+                &Heard::Joined(serial) => self.on_joined(serial),
                 &Heard::Refused(serial, shard) => self.end_joining(serial, |session, id| {
                     session.refuse_listening(id, Refusal::Unreachable(shard))
                 }),
-                &Heard::Counted { client, has_room } => {
-                    self.end_joining(client, |session, id| session.on_counted(id, has_room))
-                }
+                &Heard::Counted { client, has_room } => self.on_counted(client, has_room),
             }
         }
+    }
+
+    fn asks_for_key_events(&self, serial: u64) -> bool {
+        self.host.node().subscribers().is_some_and(|all| all.asks_for_key_events(serial))
+    }
+
+    fn on_joined(&mut self, serial: u64) {
+        match self.asks_for_key_events(serial) {
+            true => self.audience.new_to_events.remove(&serial),
+            false => self.audience.new_to_events.insert(serial),
+        };
+        self.end_joining(serial, Session::on_listening);
+    }
+
+    /// Keyspace events have had a gap until the leaders knew of their first subscriber. That one joins again, which takes the node past the gap.
+    fn on_counted(&mut self, serial: u64, has_room: bool) {
+        if has_room && self.audience.new_to_events.contains(&serial) && self.asks_for_key_events(serial) {
+            return self.host.listen(serial, vec![0..=SLOTS - 1]);
+        }
+        self.audience.new_to_events.remove(&serial);
+        self.end_joining(serial, |session, id| session.on_counted(id, has_room));
+    }
+
+    fn disconnect_if_owed_events(&mut self) {
+        let Audience { keys, new_to_events, .. } = &self.audience;
+        let is_unconfirmed = |serial: &u64| {
+            let client = keys.get(serial).and_then(|&key| self.clients.get_mut(key));
+            client.is_some_and(|client| client.session.holds_confirmation())
+        };
+        let spared = BTreeSet::from_iter(new_to_events.iter().copied().filter(is_unconfirmed));
+        self.disconnect_if(|all, serial| all.asks_for_key_events(serial) && !spared.contains(&serial));
     }
 
     fn end_joining(&mut self, serial: u64, end: impl FnOnce(&mut Session, RequestId)) {

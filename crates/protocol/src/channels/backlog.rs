@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use skein_data::{Publication, SlotRange};
+use skein_data::{Level, Publication, SlotRange};
 
 use crate::context::Context;
-use crate::{Bookmark, Index, Poll, Polled, TxnTable};
+use crate::{Bookmark, Index, Notice, Poll, Polled, Published, TxnTable};
 
 const KEPT_BYTES: usize = 16 << 20;
 
@@ -18,6 +18,8 @@ pub(crate) struct Backlog {
     bytes: usize,
     /// It lacks nothing after this block.
     start: Index,
+    /// The last block that may lack keyspace events.
+    gap: Index,
 }
 
 #[derive(Clone, Debug)]
@@ -59,10 +61,14 @@ fn departures(range: SlotRange, news: &[SlotRange]) -> Vec<SlotRange> {
 
 impl Backlog {
     pub fn new(start: Index) -> Self {
-        Self { blocks: VecDeque::new(), bytes: 0, start }
+        Self { blocks: VecDeque::new(), bytes: 0, start, gap: 0 }
     }
 
-    pub fn push(&mut self, index: Index, messages: Vec<Publication>, flips: Vec<SlotRange>) {
+    pub fn push(&mut self, index: Index, published: Published, flips: Vec<SlotRange>, cx: &Context) {
+        let Published { messages, lacks_events } = published;
+        if lacks_events && cx.settings.level >= Level::FIXES {
+            self.gap = index;
+        }
         if messages.is_empty() && flips.is_empty() {
             return;
         }
@@ -80,9 +86,29 @@ impl Backlog {
     }
 
     /// The answer to a recall. Only a leader knows where the shard is, and a replica that has not recovered may be of another history.
-    pub fn recall(&self, poll: Poll, has_recovered: bool, table: &TxnTable, cx: &Context) -> Option<Polled> {
+    pub fn recall(&self, poll: Poll, has_recovered: bool, table: &TxnTable, cx: &Context) -> Option<Notice> {
         let answer = has_recovered.then(|| self.answer(poll, poll.from, table, cx))?;
-        (answer.next != poll.from).then_some(Polled { is_current: false, ..answer })
+        (answer.next != poll.from).then(|| self.notice(Polled { is_current: false, ..answer }))
+    }
+
+    /// The block before the flip that has brought these slots.
+    fn before_arrival(&self, range: SlotRange) -> Option<Index> {
+        let arrival =
+            self.blocks.iter().rfind(|kept| kept.flips.iter().any(|flip| flip.epoch == range.epoch));
+        arrival.map(|kept| kept.index - 1)
+    }
+
+    /// The message that carries an answer. It tells of a gap even if the answer ends before that.
+    pub fn notice(&self, answer: Polled) -> Notice {
+        let had = match answer.poll.from {
+            Bookmark::Now => None,
+            Bookmark::Arrival => self.before_arrival(answer.poll.range),
+            Bookmark::After(_, index) => Some(index),
+        };
+        match had.is_some_and(|index| index < self.gap) {
+            true => Notice::PolledPastGap(Box::new(answer)),
+            false => Notice::Polled(Box::new(answer)),
+        }
     }
 
     /// What there is for `poll` after `from`. `table` must have absorbed just the blocks that this has been given.
@@ -102,11 +128,7 @@ impl Backlog {
             {
                 return Polled { next: from, is_current: false, ..answer };
             }
-            Bookmark::Arrival => {
-                let arrival =
-                    self.blocks.iter().rfind(|kept| kept.flips.iter().any(|flip| flip.epoch == range.epoch));
-                arrival.map(|kept| kept.index - 1)
-            }
+            Bookmark::Arrival => self.before_arrival(range),
         };
         let Some(after) = after else {
             return Polled { messages: None, next: Bookmark::Now, is_current: false, ..answer };

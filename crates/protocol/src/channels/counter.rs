@@ -1,7 +1,7 @@
 //! Writes the [answers](skein_data::Question) about subscribers into the requests that reach a leader, before its scheduler sees them.
 //!
-//! So the log has the counts, and replays, successors and tokens repeat them. A request that takes long to count is set aside, and gets a
-//! share of each turn.
+//! So the log has the counts, and replays, successors and tokens repeat them. A request that takes long to count is set aside. Those take
+//! turns, so a long one delays a short one only by its share.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,9 +12,9 @@ use skein_data::{Op, Space, Step};
 use super::SILENCE_US;
 use crate::context::Context;
 use crate::subscribers::{LOOK_BYTES, Progress};
-use crate::{NodeId, PreparedPart, Request};
+use crate::{NodeId, PreparedPart, Request, TxnId};
 
-/// The work that a request gets as it arrives, and that all which were set aside get in a turn.
+/// The work that a request gets as it arrives or at a time after that, and that all which were set aside get in a turn.
 const ARRIVAL_BYTES: isize = 16 << 10;
 const TURN_BYTES: isize = 256 << 10;
 
@@ -51,6 +51,10 @@ fn op_at(part: &mut PreparedPart, at: usize) -> &mut Op {
 }
 
 impl Job {
+    fn id(&self) -> Option<TxnId> {
+        if let Request::Part { id, .. } | Request::Read(id, _) = self.request { Some(id) } else { None }
+    }
+
     /// Returns `None` if the budget runs out first.
     fn finish(&mut self, budget_bytes: &mut isize, cx: &mut Context) -> Option<()> {
         let (Request::Part { part, .. } | Request::Read(_, part)) = &mut self.request else {
@@ -103,16 +107,30 @@ impl Counter {
         if job.finish(&mut { ARRIVAL_BYTES }, cx).is_some() {
             return Some(job.request);
         }
-        self.aside.push_back(job);
+        // Its delegate sends it again while it hears nothing.
+        cx.count_steps(self.aside.len());
+        if self.aside.iter().all(|other| other.id() != job.id()) {
+            self.aside.push_back(job);
+        }
         None
     }
 
     /// The next of those that has its answers. One that has waited for seconds is dropped, like a lost message.
     #[inline]
     pub fn poll(&mut self, cx: &mut Context) -> Option<(NodeId, Request)> {
-        while self.aside.pop_front_if(|job| cx.now_us > job.since_us + SILENCE_US).is_some() {}
-        self.aside.front_mut()?.finish(&mut self.budget_bytes, cx)?;
-        self.aside.pop_front().map(|job| (job.from, job.request))
+        while let Some(mut job) = self.aside.pop_front_if(|_| self.budget_bytes > 0) {
+            if cx.now_us > job.since_us + SILENCE_US {
+                continue;
+            }
+            let mut share_bytes = ARRIVAL_BYTES;
+            let is_done = job.finish(&mut share_bytes, cx).is_some();
+            self.budget_bytes -= ARRIVAL_BYTES - share_bytes;
+            if is_done {
+                return Some((job.from, job.request));
+            }
+            self.aside.push_back(job);
+        }
+        None
     }
 
     /// Gives them back, since the replica no longer leads.

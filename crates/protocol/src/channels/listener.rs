@@ -167,7 +167,7 @@ impl Listener {
         self.due_us = 0;
     }
 
-    pub fn on_polled(&mut self, from: NodeId, polled: Polled, cx: &mut Context) {
+    pub fn on_polled(&mut self, from: NodeId, polled: Polled, lacks_events: bool, cx: &mut Context) {
         let Polled { poll, messages, next, is_current, gone } = polled;
         let is_awaited = |leg: &&mut Leg| leg.range == poll.range && leg.from == poll.from;
         let Some(leg) = self.legs.get_mut(&poll.range.first).filter(is_awaited) else { return };
@@ -175,6 +175,9 @@ impl Listener {
             return;
         }
         let leg = Leg { trouble: Trouble::default(), ..*leg };
+        if lacks_events {
+            cx.report(Event::Heard(Heard::MissedKeyEvents));
+        }
         cx.report(Event::Heard(
             messages.map_or(Heard::Missed(leg.range.slots()), |all| Heard::Messages(all.into())),
         ));

@@ -6,6 +6,9 @@
 //!
 //! A leader that has restarted lacks the earlier messages, so the listener then **recalls** them from the other replicas.
 //!
+//! A leader logs keyspace events only while it knows of a subscriber, and then marks each delivery. So the log shows every **gap** in them,
+//! whatever its reason, and a listener whose place is before one is told so.
+//!
 //! Subscribers are counted where their channels are. A node's [`reporter`] keeps each replica's [`registry`] up to date, and the leader's
 //! [`counter`] answers from the [totals](crate::subscribers). Nobody is asked at that moment, and no delivery depends on a count.
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Backlog, CHECK_US};
 use crate::context::Context;
-use crate::{Bookmark, Index, NodeId, Notice, Poll, TxnId, TxnTable};
+use crate::{Bookmark, Index, NodeId, Poll, TxnId, TxnTable};
 
 /// While other slots have messages, a quiet poll gets a new bookmark this often. A successor that has restarted may not know an older one.
 const STALE_US: u64 = 50_000;
@@ -18,6 +18,8 @@ pub(crate) struct HeldPolls {
     held: BTreeMap<(NodeId, u16), Held>,
     /// The last block in which this leader has logged a message.
     pub published: Index,
+    /// The last in which it has delivered something without its keyspace events.
+    pub unannounced: Index,
     /// No poll has an answer before the backlog has more than this.
     quiet_up_to: Option<Index>,
 }
@@ -27,7 +29,8 @@ struct Held {
     poll: Poll,
     /// There is nothing for it before this.
     searched: Bookmark,
-    /// A check waits for the messages that were logged before it came, so that a new subscriber does not get those.
+    /// A check waits for the messages that were logged before it came, so that a new subscriber does not get those. It also waits
+    /// for the last gap in keyspace events, for which that subscriber would be disconnected.
     not_before: Index,
     /// And for these open transactions that publish, whose clients may have their answers already.
     awaited: Vec<TxnId>,
@@ -50,7 +53,8 @@ impl HeldPolls {
         awaited: Vec<TxnId>,
         cx: &Context,
     ) {
-        let not_before = if poll.check.is_some() { self.published } else { 0 };
+        let gap = if cx.subscribers.wants_key_events() { self.unannounced } else { 0 };
+        let not_before = if poll.check.is_some() { self.published.max(gap) } else { 0 };
         let key = (from, poll.range.first);
         let held = match self.held.remove(&key) {
             Some(held) if held.is_answered && poll == (Poll { from: held.searched, ..held.poll }) => {
@@ -79,7 +83,7 @@ impl HeldPolls {
         self.held.retain(|&(listener, _), held| {
             if !held.awaited.is_empty() {
                 held.awaited.retain(|id| is_open(id) && cx.now_us < held.since_us + DOUBT_US);
-                held.not_before = self.published;
+                held.not_before = held.not_before.max(self.published);
             }
             let waits = !held.awaited.is_empty();
             if cx.now_us > held.since_us + 4 * CHECK_US {
@@ -97,11 +101,12 @@ impl HeldPolls {
             let is_due = has_news || (answer.is_current && (held.poll.check.is_some() || is_stale));
             held.searched = answer.next;
             if is_due {
-                cx.send(listener, Notice::Polled(Box::new(answer)));
+                cx.send(listener, backlog.notice(answer));
             }
             held.is_answered = is_due;
             waits || !is_due
         });
-        self.quiet_up_to = self.held.values().all(|held| held.awaited.is_empty()).then(|| backlog.latest());
+        let is_quiet = |held: &Held| held.awaited.is_empty() && table.position.index >= held.not_before;
+        self.quiet_up_to = self.held.values().all(is_quiet).then(|| backlog.latest());
     }
 }

@@ -119,6 +119,11 @@ impl Reporter {
         }
     }
 
+    /// Whether any of the node's clients asks for keyspace events.
+    pub fn wants_key_events(&self) -> bool {
+        self.own.get(&Topic::key_events()) > 0
+    }
+
     pub fn await_leaders(&mut self, client: u64, slots: Vec<RangeInclusive<u16>>) {
         self.enqueue(Who::Client(client), slots);
     }
@@ -207,7 +212,8 @@ impl Reporter {
     fn find_homes(&mut self, listener: &Listener, cx: &mut Context) {
         self.moves.retain(|_, (_, until_us)| cx.now_us < *until_us);
         // The last subscriber's leaving must still be reported.
-        if !listener.is_listening() || cx.settings.level < Level::DATABASES {
+        // A node that has risen talks only to those that can read reports. So its subscribers count as soon as any node is at level 4.
+        if !listener.is_listening() || (cx.settings.level < Level::DATABASES && !cx.settings.has_risen) {
             return;
         }
         let owners = listener.ranges().map(|it| Home { shard: it.owner, first: it.first, last: it.last });

@@ -15,6 +15,7 @@ use super::certify::Run;
 use super::ends::Unannounced;
 use super::flow::PartCosts;
 use super::overlay::Located;
+use super::polling::published;
 use super::settled::Settled;
 use super::timekeeping::TokenDate;
 use super::{Env, Open, Owner, Queues, Scheduler};
@@ -58,13 +59,13 @@ impl Scheduler {
         self.throttle.charge_run(work_bytes, part, &applied, env.cx);
         let replies_bytes = part.reply_bytes(&applied) + part.others_replies_bytes();
         self.throttle.rest_after_writing(applied.written_bytes() + replies_bytes, env);
-        let Applied { verdict, writes, cost, .. } = applied;
-        let decision = Arc::new(decide(verdict));
+        let decision = Arc::new(decide(applied.verdict));
         let timestamp = decision.timestamp;
         env.cx.trace(|| Event::RanAhead(id, timestamp));
         env.cx.tracer.on_evaluated(id, Some(env.group.log().tail().index + 1), env.cx.monotonic_us);
         let token = part.has_token().then_some(date);
-        let published = env.cx.subscribers.publications(part, &decision.verdicts, &writes);
+        let (writes, cost) = (applied.writes, applied.cost);
+        let published = published(part, &decision.verdicts, (&writes, applied.key_events), env.cx);
         let index = self.log_delivery((id, published), decision.clone(), true, (writes, cost), token, env);
         env.group.reserve(self.leader.clock_to_save(timestamp), &[]);
         (index, decision)

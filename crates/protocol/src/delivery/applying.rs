@@ -12,7 +12,7 @@ use crate::channels::Backlog;
 use crate::context::Context;
 use crate::group::Group;
 use crate::warming::{BATCH, warm_shared};
-use crate::{Checkpoint, Delivery, Effect, Event, Index, Limits, Position, TimeReading};
+use crate::{Checkpoint, Delivery, Effect, Event, Index, Limits, Position, Published, TimeReading};
 
 /// The entries that this leader has logged and the transaction table has not applied yet, already decoded.
 #[derive(Clone, Debug, Default)]
@@ -161,7 +161,7 @@ impl ApplyQueue {
                 self.hand_over(applied, std::mem::take(&mut deliveries), true, cx);
             }
             let first = deliveries.len();
-            let (mut published, state) = (Vec::new(), self.txn_table.shard_state.clone());
+            let (mut published, state) = (Published::default(), self.txn_table.shard_state.clone());
             if logged.entries.front().is_some_and(|(first, _)| *first == position) {
                 let entries = std::iter::from_fn(|| logged.pop_at(position));
                 self.txn_table.absorb(position, entries, &mut deliveries, &mut skipped, &mut published);
@@ -177,7 +177,7 @@ impl ApplyQueue {
                     deliveries[first..].iter().any(|it| it.decision.timestamp == range.epoch)
                 });
             }
-            self.backlog.push(position.index, published, flips);
+            self.backlog.push(position.index, published, flips, cx);
             cost_bytes += deliveries[first..].iter().map(|delivery| delivery.cost_bytes).sum::<u64>();
         }
         // This is reported at commit, because a deposed leader's data may contradict any decision.

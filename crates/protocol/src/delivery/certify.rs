@@ -83,7 +83,18 @@ impl Runner<'_> {
                 replay(allowance, proposed.own_verdict(decision), part, window, decision.timestamp, &view)
             }
         };
-        let applied = applied.filter(|run| part.logging_bytes(&run.verdict) <= allowance);
+        let mut applied = applied.filter(|run| part.logging_bytes(&run.verdict) <= allowance);
+        if let Some(Decision { timestamp, verdicts, .. }) = decision {
+            applied = applied.and_then(|run| {
+                self.throttle.with_key_events(
+                    (part, run),
+                    (window, *timestamp),
+                    Some(verdicts),
+                    &view,
+                    env.cx,
+                )
+            });
+        }
         if applied.is_none() {
             self.throttle.charge_attempt(env.cx);
             self.throttle.defer(id, None, decision.is_some() || known_bytes > allowance, env.cx);
@@ -129,13 +140,13 @@ impl Runner<'_> {
         self.read_for_waiters(part, store, env.cx);
         let store = self.overlay.shortcut(part, store);
         let budget = env.cx.settings.limits.budget(allowance);
-        let mut applied =
-            run_within(budget, part, window, timestamp, &self.overlay.over(&store).for_part(located))?;
+        let view = self.overlay.over(&store).for_part(located);
+        let mut applied = run_within(budget, part, window, timestamp, &view)?;
         if part.logging_bytes(&applied.verdict) > allowance {
             return None;
         }
         applied.settle_alone(part, window);
-        Some(applied)
+        self.throttle.with_key_events((part, applied), (window, timestamp), None, &view, env.cx)
     }
 
     /// Keeps the stream entries that `part` may remove, if blocked clients wait for them.

@@ -181,7 +181,7 @@ impl Scheduler {
         }
         let part = amended.as_ref().map_or(&old, |(fresh, _)| fresh);
         self.runner().read_for_waiters(part, store, env.cx);
-        let Some(run) = self.runner().run_unsettled(part, window, timestamp, store, env) else {
+        let Some(run) = self.runner().run_unsettled(part, (window, timestamp), &others, store, env) else {
             self.throttle.charge_attempt(env.cx);
             return self.throttle.defer(id, None, false, env.cx);
         };
@@ -214,15 +214,21 @@ impl Scheduler {
 
 impl Runner<'_> {
     fn run_unsettled(
-        &self,
+        &mut self,
         part: &PreparedPart,
-        window: TokenWindow,
-        timestamp: Timestamp,
+        (window, timestamp): (TokenWindow, Timestamp),
+        others: &Settled,
         store: &impl View,
         env: &Env,
     ) -> Option<Applied> {
         let budget = env.cx.settings.limits.budget(self.throttle.allowance(env));
-        let run = run_within(budget, part, window, timestamp, &self.overlay.over(store))?;
-        (part.logging_bytes(&run.verdict) <= budget.allowance_bytes).then_some(run)
+        let view = self.overlay.over(store);
+        let run = run_within(budget, part, window, timestamp, &view)
+            .filter(|run| part.logging_bytes(&run.verdict) <= budget.allowance_bytes)?;
+        if !env.cx.subscribers.wants_key_events() {
+            return Some(run);
+        }
+        let verdicts = [&others.verdicts[..], std::slice::from_ref(&run.verdict)].concat();
+        self.throttle.with_key_events((part, run), (window, timestamp), Some(&verdicts), &view, env.cx)
     }
 }

@@ -160,7 +160,9 @@ impl Fetcher<'_> {
         }
         let Waiting { part, missed, .. } = self.fetches.get(id);
         let (part, missed) = (part.clone(), missed.clone());
-        self.pin_for(id, part.lookups().map(|(_, key)| key).chain([&missed]), cx);
+        let overwritten =
+            cx.subscribers.wants_key_events().then(|| part.claimed_keys()).into_iter().flatten();
+        self.pin_for(id, part.lookups().map(|(_, key)| key).chain(overwritten).chain([&missed]), cx);
         let (ballot, first) = (self.ballot, self.overlay.row(&missed));
         if !self.overlay.lacks(first) {
             return self.fetches.ready.push_back(id);

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use skein_data::Topic;
 
 use super::Replica;
-use crate::{Counting, Detour, Leaving, NodeId, Notice};
+use crate::{Counting, Detour, Leaving, NodeId, Polled};
 
 impl Replica {
     /// A client wants the messages on the channels of these slots, which are in order. [`Event::Heard`](crate::Event::Heard) answers it, and brings those.
@@ -29,6 +29,14 @@ impl Replica {
         waiting.into_iter().for_each(|(client, slots)| self.reporter.await_leaders(client, slots));
     }
 
+    pub(super) fn on_polled(&mut self, from: NodeId, polled: Polled, has_gap: bool) {
+        self.directory.hear(from);
+        if !polled.gone.is_empty() {
+            self.reporter.wake();
+        }
+        self.listener.on_polled(from, polled, has_gap && self.reporter.wants_key_events(), &mut self.cx);
+    }
+
     pub(super) fn on_detour(&mut self, from: NodeId, detour: Detour) {
         let Self { cx, apply_queue, .. } = self;
         match detour {
@@ -37,7 +45,7 @@ impl Replica {
                 if let Some(answer) =
                     apply_queue.backlog.recall(*poll, has_recovered, apply_queue.txn_table(), cx)
                 {
-                    cx.send(from, Notice::Polled(Box::new(answer)));
+                    cx.send(from, answer);
                 }
             }
             Detour::AskReaches(shard) => {

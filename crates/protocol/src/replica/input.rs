@@ -87,7 +87,10 @@ impl Replica {
                     self.reporter.wake();
                 }
             }
-            Command::Risen => cx.settings.has_risen = true,
+            Command::Risen => {
+                cx.settings.has_risen = true;
+                self.reporter.wake();
+            }
             Command::Wait(waiter, keys) => self.waiters.set(waiter, keys, cx),
             Command::WalkStopped(walk) => self.delegate.leave_snapshots(&walk, walk.end, cx),
             Command::CheckShards => {

@@ -8,7 +8,7 @@ use std::ops::DerefMut;
 
 use skein_data::View;
 
-use super::{Input, Replica};
+use super::{Command, Input, Replica};
 use crate::{Admission, Effect, Index, MachineLoad, Now, Refusal};
 
 /// What the host has read as a turn begins.
@@ -59,7 +59,9 @@ pub fn take_turn<A: DerefMut<Target = Admission>>(
         |ticket, request| inbox.push_back(Input::Submit(ticket, request)),
     );
     let admitted = inbox.len() - others;
-    replica.cx.settings.has_risen |= has_risen();
+    if !replica.cx.settings.has_risen && has_risen() {
+        replica.command(Command::Risen);
+    }
 
     replica.cx.pacing.on_machine_load(machine);
     replica.handle_suspended(suspended_us);

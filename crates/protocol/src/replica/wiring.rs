@@ -178,13 +178,8 @@ impl Replica {
                 self.delegate.on_objection(id, from.shard, &notice, cx)
             }
             Notice::Turn(key, request) => self.delegate.on_turn(from, key, request, &mut self.directory, cx),
-            Notice::Polled(polled) => {
-                self.directory.hear(from);
-                if !polled.gone.is_empty() {
-                    self.reporter.wake();
-                }
-                self.listener.on_polled(from, *polled, cx);
-            }
+            Notice::Polled(polled) => self.on_polled(from, *polled, false),
+            Notice::PolledPastGap(polled) => self.on_polled(from, *polled, true),
             Notice::Ready(waiters) => {
                 self.directory.hear(from);
                 self.waiters.on_ready(waiters, cx);

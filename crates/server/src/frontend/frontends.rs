@@ -122,7 +122,11 @@ impl Frontends {
                 self.mailbox_of(*serial).post(FrontendMail::Heard(heard))
             }
             Heard::Messages(messages) if messages.is_empty() => {}
-            Heard::Messages(_) | Heard::Missed(_) | Heard::Silence(_) | Heard::Outage(_) => {
+            Heard::Messages(_)
+            | Heard::Missed(_)
+            | Heard::MissedKeyEvents
+            | Heard::Silence(_)
+            | Heard::Outage(_) => {
                 self.mailboxes.iter().for_each(|mailbox| mailbox.post(FrontendMail::Heard(heard.clone())))
             }
         }

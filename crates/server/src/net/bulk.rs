@@ -74,7 +74,7 @@ impl Subject {
             Message::Evidence(Evidence::Vote(vote)) => Self::Vote(vote.id, vote.ballot, vote.timestamp),
             Message::Evidence(Evidence::Outcome(id, _)) => Self::Outcome(*id),
             &Message::Group(_, GroupMessage::Blocks { nonce, after, .. }) => Self::Blocks { nonce, after },
-            Message::Notice(Notice::Polled(polled)) => {
+            Message::Notice(Notice::Polled(polled) | Notice::PolledPastGap(polled)) => {
                 Self::Published(polled.poll.range.first, polled.poll.from)
             }
             _ => unreachable!("no other message has a payload"),

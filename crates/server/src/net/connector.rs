@@ -343,6 +343,8 @@ impl Connector {
                 .outgrown_peers()
                 .into_iter()
                 .for_each(|peer| connector.links.post(LinkTask::Replaced(peer)));
+            // The replica reads the levels in its next turn.
+            connector.links.notify();
             Ok(())
         });
         async { raising.await? }

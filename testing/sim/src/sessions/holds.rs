@@ -429,7 +429,8 @@ impl Holds {
                 let text = format!("__:{event} ${} {key}", key.len());
                 let heard = self.sessions.replies(subscriber).iter().filter(|it| it.text.ends_with(&text));
                 let heard_ms = Vec::from_iter(heard.map(|reply| (reply.at_us / 1_000) as i64));
-                let is_lost = self.fault_percent > 0 && heard_ms.is_empty();
+                let is_lost =
+                    self.fault_percent > 0 && heard_ms.is_empty() && self.sessions.has_ended(subscriber);
                 let is_right = (is_lost || times.contains(&heard_ms.len()))
                     && heard_ms.iter().all(|ms| ms - began_ms + ROUNDING_MS >= age_ms);
                 ensure!(is_right, Lifetimes, "{event} of {key}, from {began_ms} ms, comes at {heard_ms:?}");

@@ -254,7 +254,7 @@ fn blocks(blocks: &[Block]) -> String {
             Entry::Skip(id, _) => format!("skip {id:?}"),
             Entry::Vote(id, _) => format!("vote on {id:?}"),
             Entry::Withdrawn(_) => "withdrawn".into(),
-            Entry::Published(_) => "published".into(),
+            Entry::Published(_) | Entry::Announced(_) => "published".into(),
             Entry::Slots(_) => "slots".into(),
             Entry::Tick { clock, .. } => format!("tick {clock}"),
             _ => "forget".into(),

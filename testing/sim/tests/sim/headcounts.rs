@@ -377,8 +377,7 @@ fn a_shard_without_room_refuses_further_subscriptions() -> TestResult {
     stage.expect("s2a", "PUBLISH b m", ":1")
 }
 
-#[test]
-fn a_request_that_takes_long_to_count_lets_others_pass() -> TestResult {
+fn check_long_count_lets_pass(short: &str) -> TestResult {
     let cluster = TestCluster::under(settings(3), Conditions::exact(100).with_real_processors())?;
     let mut stage = Stage { cluster, sessions: Default::default() };
     let patterns = String::from_iter((0..1_000).map(|number| format!(" *:{number}")));
@@ -388,7 +387,7 @@ fn a_request_that_takes_long_to_count_lets_others_pass() -> TestResult {
     let (long, mut waits_us) =
         (stage.open("s0a", &format!("MULTI; {}EXEC", publish.repeat(100)))?, Vec::new());
     while stage.texts(long).len() < 102 && waits_us.len() < 1_000 {
-        waits_us.push(stage.took_us(|stage| stage.last_reply("s0a", "INCR b").map(drop))?);
+        waits_us.push(stage.took_us(|stage| stage.last_reply("s0a", short).map(drop))?);
     }
     let total_us: u64 = waits_us.iter().sum();
     ensure(waits_us.iter().all(|wait_us| 4 * wait_us < total_us), &waits_us)?;
@@ -396,6 +395,16 @@ fn a_request_that_takes_long_to_count_lets_others_pass() -> TestResult {
         stage.texts(long).last() == Some(&&*format!("*100{}", " :1".repeat(100))),
         stage.texts(long).last(),
     )
+}
+
+#[test]
+fn a_request_that_takes_long_to_count_lets_others_pass() -> TestResult {
+    check_long_count_lets_pass("INCR b")
+}
+
+#[test]
+fn so_it_does_a_shorter_one_that_is_set_aside_too() -> TestResult {
+    check_long_count_lets_pass("PUBLISH {b}:7 m")
 }
 
 /// Each script's channel is named after a counter that all of them raise.
@@ -431,6 +440,17 @@ fn subscriptions_from_level_3_are_counted_once_level_4_is_active() -> TestResult
     stage.run(5_000)?;
     stage.expect("s2a", "PUBLISH b m", ":1")?;
     stage.expect("s2b", "PUBLISH b m", ":1")
+}
+
+#[test]
+fn they_count_at_the_first_node_that_activates_it() -> TestResult {
+    let mut stage = Stage::like(Settings { level: Level::OLDEST, ..settings(3) })?;
+    stage.last_reply("s2b", "SUBSCRIBE b")?;
+    stage.cluster.world.nodes().for_each(|node| stage.cluster.world.bind(node));
+    // On a server, the binding itself gives the replica a turn.
+    stage.last_reply("s2b", "GET c")?;
+    stage.cluster.world.activate(node("s1a")?, Level::DATABASES);
+    stage.expect("s1a", "PUBLISH b m", ":1")
 }
 
 #[test]

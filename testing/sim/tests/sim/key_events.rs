@@ -3,6 +3,7 @@
 use skein_data::slot_of;
 use skein_protocol::MoveOrder;
 use skein_sim::sessions::{Connection, Sessions};
+use skein_sim::world::Conditions;
 
 use crate::cluster::{TestCluster, TestResult, ensure, node, settings};
 
@@ -18,9 +19,13 @@ impl Stage {
 
     /// Also runs for long enough that whatever is due has been removed.
     fn send(&mut self, user: &str, commands: &str) -> TestResult<Connection> {
-        let connection = self.sessions.connect(&self.cluster.world, node("s2c")?);
+        self.send_at(("s2c", user), commands, 3_000)
+    }
+
+    fn send_at(&mut self, (at, user): (&str, &str), commands: &str, run_ms: u64) -> TestResult<Connection> {
+        let connection = self.sessions.connect(&self.cluster.world, node(at)?);
         self.sessions.send(connection, &format!("AUTH {user} x ; {commands} ; ").replace(" ; ", "\r\n"));
-        self.sessions.run(&mut self.cluster.world, 3_000_000)?;
+        self.sessions.run(&mut self.cluster.world, 1_000 * run_ms)?;
         Ok(connection)
     }
 
@@ -158,4 +163,94 @@ fn a_restricted_user_hears_only_of_the_keys_that_it_may_read() -> TestResult {
     let subscriber = stage.send("shop", "PSUBSCRIBE __key*")?;
     stage.send("admin", "MSET f:a 1 w:a 1 ; DEL f:a w:a ; SELECT 1 ; SET f:b 1 ; DEL f:b")?;
     stage.expect(subscriber, &["__keyevent@0__:del f:a", "__keyspace@0__:f:a del"])
+}
+
+const WRITER: (&str, &str) = ("s1b", "admin");
+
+/// A key is deleted while `blind` keeps its leader from knowing of a subscriber. Only that subscriber is disconnected.
+fn check_gap_disconnects(blind: impl Fn(&mut Stage) -> TestResult) -> TestResult {
+    let mut stage = Stage::new()?;
+    let subscriber = stage.send("admin", "SET {b} 1 ; SUBSCRIBE __keyevent@0__:del")?;
+    let other = stage.send("admin", "SUBSCRIBE b")?;
+    blind(&mut stage)?;
+    let deleter = stage.send_at(WRITER, "DEL {b} ; PUBLISH b news", 5_000)?;
+    ensure(stage.sessions.replies(deleter)[1].text == ":1", stage.sessions.replies(deleter))?;
+    stage.expect(subscriber, &[])?;
+    stage.expect(other, &["b news"])?;
+    let ended = [subscriber, other].map(|it| stage.sessions.has_ended(it));
+    ensure(ended == [true, false], ended)
+}
+
+#[test]
+fn a_subscriber_whose_paused_node_was_forgotten_is_disconnected() -> TestResult {
+    check_gap_disconnects(|stage| {
+        stage.cluster.world.pause(node("s2c")?, 7_000_000);
+        stage.send_at(WRITER, "PING", 6_000).map(drop)
+    })
+}
+
+#[test]
+fn so_is_one_of_whom_a_new_leader_has_not_heard() -> TestResult {
+    check_gap_disconnects(|stage| {
+        for follower in ["s0b", "s0c"] {
+            stage.cluster.world.cut(node("s2c")?, node(follower)?, 7_000_000);
+        }
+        stage.send_at(WRITER, "PING", 6_000)?;
+        stage.cluster.world.crash(node("s0a")?, 0);
+        stage.send_at(WRITER, "GET {b}", 500).map(drop)
+    })
+}
+
+#[test]
+fn the_gap_before_its_subscription_disconnects_nobody() -> TestResult {
+    // The writes stop at each moment of the subscription, so that the last of them commits late.
+    for writes in 1..60 {
+        let mut stage = Stage::new()?;
+        stage.send_at(WRITER, "SET {b} 1", 100)?;
+        let subscriber = stage.send_at(("s0a", "admin"), "SUBSCRIBE __keyevent@0__:del", 0)?;
+        for write in 0..writes {
+            stage.send_at(WRITER, &format!("MSET {{b}}{write} 1 {{c}}{write} 1"), 1)?;
+        }
+        stage.send_at(WRITER, "PING", 200)?;
+        stage.send_at(WRITER, "DEL {b}", 1_000)?;
+        ensure(!stage.sessions.has_ended(subscriber), writes)?;
+        stage.expect(subscriber, &["__keyevent@0__:del {b}"])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_key_that_is_overwritten_just_after_its_end_has_expired() -> TestResult {
+    let writes = [
+        "SET {b} 2",
+        "SET {b} 2 EX 900",
+        "MSET {a} 2 {b} 2",
+        "SUNIONSTORE {b} {c}set",
+        "EVAL \"redis.call('SET', '{b}', redis.call('INCR', '{a}n'))\" 0",
+    ];
+    for (write, is_cold) in writes.into_iter().flat_map(|write| [(write, false), (write, true)]) {
+        let conditions = Conditions::exact(500);
+        let conditions = if is_cold { conditions.with_cold_stores() } else { conditions };
+        let mut stage =
+            Stage { cluster: TestCluster::under(settings(3), conditions)?, sessions: Sessions::locked() };
+        let subscriber = stage.send("admin", "SADD {c}set m ; PSUBSCRIBE __keyevent@0__:*")?;
+        // The search for due keys comes first in some rounds.
+        for round in 0..5 {
+            stage.send_at(WRITER, "SET {b} 1 PX 300", 20)?;
+            (0..10).try_for_each(|_| stage.send_at(WRITER, "SET {b}other 1", 29).map(drop))?;
+            stage.send_at(WRITER, write, 200 + round)?;
+        }
+        ensure(!stage.sessions.has_ended(subscriber), (write, is_cold))?;
+        stage.expect(subscriber, &["__keyevent@0__:expired {b}"; 5])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_key_that_its_transaction_writes_again_was_still_deleted() -> TestResult {
+    let mut stage = Stage::new()?;
+    let subscriber = stage.send("admin", "SUBSCRIBE __keyevent@0__:del")?;
+    stage.send("admin", "SET a 1 ; DEL a ; SET a 2 ; MULTI ; RPUSH b 1 ; LPOP b ; RPUSH b 2 ; EXEC")?;
+    stage.send("admin", "SET c 1 ; RENAME c a")?;
+    stage.expect(subscriber, &["__keyevent@0__:del a", "__keyevent@0__:del b", "__keyevent@0__:del c"])
 }
