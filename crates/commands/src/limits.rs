@@ -69,7 +69,5 @@ pub const SCRIPT_RETRY_US: u64 = 1_000_000;
 pub const MAX_MERGED_SCRIPTS: usize = 64;
 /// Merged scripts that still need further rounds after this long are split, so that the first of them is answered soon.
 pub(crate) const MERGED_SCRIPTS_US: u64 = 500_000;
-/// A write without a token is not proposed later than this after its stamp.
-pub const MAX_AGE_US: u64 = 2_000_000;
 /// A node forgets its oldest scripts once they take more than this.
 pub const MAX_CACHED_SCRIPT_BYTES: usize = 16 << 20;

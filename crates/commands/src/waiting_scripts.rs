@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use skein_data::limits::MAX_RUNS_IN_BATCH;
-use skein_data::{Key, Transaction};
+use skein_data::{Key, Transaction, WriteDeadline};
 
 /// No more wait at one key. Further ones go alone, under their delegate's quotas.
 const MAX_WAITING: usize = 4_096;
@@ -22,8 +22,8 @@ pub struct WaitingScript {
     pub program: Arc<Transaction>,
     /// When it began, on the monotonic clock.
     pub began_us: u64,
-    /// From when its time limit counts.
-    pub taken_up_us: u64,
+    /// Set unless it has a token.
+    pub deadline: Option<WriteDeadline>,
     /// In how many batches it has been that answered nobody.
     pub failures: u8,
 }

@@ -259,14 +259,14 @@ impl<S: Socket> Client<S> {
         self.stamps.next_us()
     }
 
-    /// See [`Stamps::limit_begins_us`]. The stamp is renewed first.
-    pub fn limit_begins_us(&mut self, stamp_us: u64, now_us: u64) -> Option<u64> {
+    /// The renewed stamp of a write, unless that [must not start](Stamps::may_start).
+    pub fn stamp_to_start_us(&mut self, stamp_us: u64, now_us: u64) -> Option<u64> {
         if self.socket.has_hung_up() {
             self.stamps.on_closed();
         }
         let stamp_us =
             self.stamps.renew(stamp_us, self.read_ahead.size_bytes(), now_us, || self.socket.progress());
-        self.stamps.limit_begins_us(stamp_us, now_us)
+        self.stamps.may_start(stamp_us, now_us).then_some(stamp_us)
     }
 
     /// The bytes on their way out that the kernel does not have yet.

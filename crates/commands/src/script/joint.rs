@@ -5,7 +5,7 @@
 //!
 //! Each member gets the answer that its own attempt could have had. One that no batch serves is told that its attempt was stale, and in the end lines up alone.
 
-use skein_data::{Answer, Op, Step, Transaction};
+use skein_data::{Answer, Op, Step, Transaction, WriteDeadline};
 
 use super::answers::is_decline;
 use super::run::Run;
@@ -44,9 +44,9 @@ impl JointBatch {
         Ok(Self { departure, execution, answers: None })
     }
 
-    /// From when the time limit of its attempts counts. No member may land later than it could alone.
-    pub fn taken_up_us(&self) -> u64 {
-        self.departure.members.iter().map(|it| it.taken_up_us).min().expect("a batch has members")
+    /// That of its attempts. No member may land later than it could alone.
+    pub fn deadline(&self) -> Option<WriteDeadline> {
+        self.departure.members.iter().filter_map(|it| it.deadline).min()
     }
 
     /// Its next attempt. If there is none, it must be [ended](Self::end).

@@ -8,7 +8,7 @@
 //!   and for scripts that are in blocks or beside other commands.
 
 use skein_data::limits::{MAX_RUNS_IN_BATCH, MAX_STEPS, MAX_TRANSACTION_BYTES};
-use skein_data::{Level, Op, Step, Transaction};
+use skein_data::{Level, Op, Step, Transaction, WriteDeadline};
 
 use crate::added_entries::AddedEntries;
 use crate::interpreter::Work;
@@ -96,6 +96,9 @@ pub(super) struct Combination<'a> {
     entries: usize,
     has_watches: bool,
     batches_scripts: bool,
+    written_bytes: usize,
+    /// See [`LargeRounds`](super::window::LargeRounds).
+    pub most_written_bytes: usize,
     pub clocks: FewClocks<'a>,
     host: &'a dyn NodeInfo,
 }
@@ -122,6 +125,8 @@ impl<'a> Combination<'a> {
             entries: 0,
             has_watches,
             batches_scripts: may_batch_scripts && host.level() >= Level::DATABASES,
+            written_bytes: 0,
+            most_written_bytes: MAX_TRANSACTION_BYTES,
             clocks,
             host,
         }
@@ -155,6 +160,7 @@ impl<'a> Combination<'a> {
         let token = plan.transaction.token.as_ref();
         self.steps += plan.steps().len() + usize::from(token.is_some());
         self.payload_bytes += plan.payload_bytes() + token.map_or(0, |token| token.key.name.len());
+        self.written_bytes += WriteDeadline::bytes_of(plan.steps());
         if !self.allows(unit)
             || !self.has_room(self.traits.union(unit))
             || !self.clocks.admits(plan.steps(), self.host)
@@ -186,7 +192,10 @@ impl<'a> Combination<'a> {
         // A few large values may share a round, which bulk loads need. Otherwise a large transaction only delays others.
         let is_short = self.units() < MAX_MERGED_COMMANDS && !all.is_block && !all.mixes_scripts();
         let max_bytes = if is_short { MAX_TRANSACTION_BYTES } else { MAX_COMBINED_BYTES };
-        self.units() < max_units && self.steps <= MAX_STEPS && self.payload_bytes <= max_bytes
+        self.units() < max_units
+            && self.steps <= MAX_STEPS
+            && self.payload_bytes <= max_bytes
+            && self.written_bytes <= self.most_written_bytes
     }
 
     /// `None` unless there are several units.

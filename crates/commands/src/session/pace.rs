@@ -1,6 +1,8 @@
 //! How a script has spent its time. That tells one which is slow by nature from one which has met faults or contention.
 
-use crate::limits::{MAX_AGE_US, MERGED_SCRIPTS_US};
+use skein_data::MAX_AGE_US;
+
+use crate::limits::MERGED_SCRIPTS_US;
 
 #[derive(Default)]
 pub(super) struct Pace {

@@ -17,7 +17,7 @@ use super::entry::{Entry, Passed};
 use super::overdue::{Delay, Started};
 use super::probation::Probation;
 use super::watches::{Renewal, Watches, invites_resend};
-use super::window::{ScriptBatches, Window};
+use super::window::{LargeRounds, ScriptBatches, Window};
 use crate::error::Error;
 use crate::family::channels::Effect;
 use crate::interpreter::Work;
@@ -45,6 +45,7 @@ pub(super) struct Pipeline {
     pub running: usize,
     window: Window,
     script_batches: ScriptBatches,
+    large_rounds: LargeRounds,
     probation: Probation,
     pub clocks: Clocks,
     pub size_bytes: usize,
@@ -196,6 +197,7 @@ impl Pipeline {
     pub fn advance(&mut self, node: &dyn NodeInfo, output: &mut Buffer) -> Option<Request> {
         self.charge_waiting(node);
         while self.running == 0 {
+            self.large_rounds.on_idle(node);
             if self.blocked.is_some()
                 && let Some(request) = self.advance_blocked(node, output)
             {
@@ -273,6 +275,11 @@ impl Pipeline {
             return None;
         }
         let request = self.start(node);
+        if let Request::Run(attempt) = &request
+            && self.queue.len() > 1
+        {
+            self.large_rounds.on_sent(&attempt.transaction.steps, node);
+        }
         self.queue.iter_mut().take(self.running).for_each(|entry| entry.read_time(node));
         if self.queue.iter().take(self.running).any(Entry::is_watch) {
             self.watch_sent_us = node.monotonic_us();
@@ -368,6 +375,7 @@ impl Pipeline {
         let clocks = (most_exact, self.clocks.has_timed_scripts());
         let mut combination =
             Combination::new(self.window.units(), !self.watches.is_empty(), may_batch_scripts, clocks, node);
+        combination.most_written_bytes = self.large_rounds.most_bytes();
         for entry in self.sociable(node) {
             // No blocked reader could get an entry that its own transaction trims.
             let hides_entries = entry.plan().is_some_and(|plan| combination.could_lose_entries_to(plan))
@@ -387,6 +395,9 @@ impl Pipeline {
     pub fn complete(&mut self, answer: &Result<Answer, Error>, output: &mut Buffer) {
         let entries = std::mem::take(&mut self.running);
         self.clocks.on_ended(answer.is_err());
+        if answer.is_err() {
+            self.large_rounds.on_refused();
+        }
         if let Some(blocked) = &mut self.blocked {
             if let Some(answer) = blocked.on_answer(answer) {
                 let further = std::mem::take(&mut blocked.further_answers).into_iter().map(Ok);

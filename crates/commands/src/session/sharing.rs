@@ -1,5 +1,7 @@
 //! Where the units that share a transaction begin, so that they can do without each other if a shard fails.
 
+use skein_data::WriteDeadline;
+
 use super::{RequestId, Session};
 use crate::script::CALL_BITS;
 
@@ -16,5 +18,14 @@ impl Session {
             end += plan.steps().len() as u32;
             start << shift
         })))
+    }
+
+    /// If several units share the request, the size of the smallest that writes without a token. Its deadline is that of all.
+    pub fn least_shared_write_bytes(&self, id: RequestId) -> Option<usize> {
+        self.pipeline.running_plans().nth(1).filter(|_| self.pipeline_request == Some(id))?;
+        let units = self.pipeline.running_plans().map(|plan| &plan.transaction);
+        let writes = units.filter(|unit| unit.writes_without_token());
+        let sizes = writes.map(|unit| WriteDeadline::bytes_of(&unit.steps));
+        Some(sizes.min().unwrap_or(0))
     }
 }

@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use skein_data::Transaction;
+use skein_data::limits::MAX_TRANSACTION_BYTES;
+use skein_data::{MAX_AGE_US, Step, Transaction, WriteDeadline};
 
 use crate::NodeInfo;
 use crate::limits::{
@@ -95,6 +96,41 @@ impl Window {
     fn resize(&mut self, units: usize) {
         self.units = units;
         self.permit.take_if(|_| units <= MAX_MERGED_COMMANDS);
+    }
+}
+
+/// A round of large values should take no longer than this.
+const LARGE_ROUND_US: u64 = MAX_AGE_US / 4;
+
+/// How many bytes of large values may share a round. That has only the [deadline](skein_data::WriteDeadline) of its smallest write, which
+/// on a slow link is too short for many. So a round is no larger than the last one has shown to be quick. A value that goes alone has its own deadline.
+#[derive(Default)]
+pub(super) struct LargeRounds {
+    proven_bytes: usize,
+    /// The size of the running round and when it began, unless it is too small to show anything.
+    running: Option<(usize, u64)>,
+}
+
+impl LargeRounds {
+    pub fn most_bytes(&self) -> usize {
+        self.proven_bytes.clamp(MAX_COMBINED_BYTES, MAX_TRANSACTION_BYTES)
+    }
+
+    pub fn on_sent(&mut self, steps: &[Step], node: &dyn NodeInfo) {
+        let bytes = WriteDeadline::bytes_of(steps);
+        self.running = (bytes >= MAX_COMBINED_BYTES / 4).then(|| (bytes, node.monotonic_us()));
+    }
+
+    pub fn on_refused(&mut self) {
+        *self = Self::default();
+    }
+
+    /// No round is running.
+    pub fn on_idle(&mut self, node: &dyn NodeInfo) {
+        if let Some((bytes, sent_us)) = self.running.take() {
+            let took_us = node.monotonic_us().saturating_sub(sent_us).max(1);
+            self.proven_bytes = (bytes as u64 * LARGE_ROUND_US / took_us) as usize;
+        }
     }
 }
 

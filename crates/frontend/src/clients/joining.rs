@@ -48,9 +48,8 @@ pub(super) fn join<H: Host>(
     if request.shards().any(|shard| clients.failed_shards.contains(&shard)) {
         return false;
     }
-    let taken_up_us = request.taken_up_us().expect("it has been taken up");
     let ticket = clients.host.ticket_in_node(ticket);
-    let script = WaitingScript { ticket, program, began_us, taken_up_us, failures: 0 };
+    let script = WaitingScript { ticket, program, began_us, deadline: request.write_deadline(), failures: 0 };
     clients.joint.due_us = 0;
     clients.host.node().hot_keys().is_some_and(|hot| hot.waiting.push(&key, script))
 }
@@ -99,7 +98,7 @@ fn step<H: Host>(
     let Attempt { transaction, script_run, lapse_us, .. } = attempt;
     let mut request = Prepared::new(transaction, clients.host.node().slot_map());
     request.set_script_run(script_run);
-    request.set_taken_up(batch.taken_up_us());
+    request.set_write_deadline(batch.deadline());
     request.set_guards_lapse(lapse_us);
     clients.joint.in_flight.insert(ticket, batch);
     requests.push((ticket, request));

@@ -1,7 +1,7 @@
 //! What happens to a request between its session and the replica.
 
 use skein_commands::script::{Attempt, ScriptHost};
-use skein_data::ShardId;
+use skein_data::{ShardId, WriteDeadline};
 use skein_protocol::{Prepared, Refusal, Ticket};
 
 use super::{Clients, Pending, joining};
@@ -22,7 +22,10 @@ impl<H: Host> Clients<H> {
         program.into_iter().for_each(|program| request.attach_program(program));
         request.set_script_run(script_run);
         self.classify(ticket, &mut request, now_us);
-        if self.take_up(ticket, &mut request, now_us).is_none() {
+        // A joint batch runs the script again, and may write where this attempt would not.
+        let mut joinable = turn.iter().filter_map(|turn| turn.joinable.as_ref());
+        let is_tokenless = request.writes_without_token() || joinable.any(|it| it.writes_without_token());
+        if self.take_up(ticket, &mut request, is_tokenless, now_us).is_none() {
             let Pending { client, request_id, .. } = self.tickets[ticket as usize];
             self.find(client).into_iter().for_each(|client| client.session.patience.forget(request_id));
             self.reply(ticket, Err(Refusal::Late), now_us);
@@ -59,21 +62,30 @@ impl<H: Host> Clients<H> {
         }
     }
 
-    /// Gives the request its time limit. `None` if it is a write without a token that must not start.
-    fn take_up(&mut self, ticket: Ticket, request: &mut Prepared, now_us: u64) -> Option<()> {
+    /// Gives the request its deadlines. `None` if it is a write without a token that must not start.
+    fn take_up(
+        &mut self,
+        ticket: Ticket,
+        request: &mut Prepared,
+        is_tokenless: bool,
+        now_us: u64,
+    ) -> Option<()> {
         let pending = &mut self.tickets[ticket as usize];
         let (key, serial) = pending.client;
         let mut client = self.clients.get_mut(key).filter(|client| client.serial == serial);
-        let mut taken_up_us = pending.arrived_us;
-        if request.writes_without_token() {
+        if is_tokenless {
             let client = client.as_mut().filter(|client| client.tokenless.may_start())?;
             if client.session.is_blocking() && client.has_gone() {
                 return None;
             }
-            if let Some(stamp_us) = pending.stamp_us {
-                client.on_polled(self.polled_us);
-                taken_up_us = taken_up_us.min(client.limit_begins_us(stamp_us, now_us)?);
-            }
+            client.on_polled(self.polled_us);
+            let stamp_us = match pending.stamp_us {
+                Some(stamp_us) => client.stamp_to_start_us(stamp_us, now_us)?,
+                None => pending.arrived_us,
+            };
+            let bytes = client.session.least_shared_write_bytes(pending.request_id);
+            let bytes = bytes.unwrap_or_else(|| request.written_bytes());
+            request.set_write_deadline(Some(WriteDeadline::new(stamp_us, bytes)));
             client.tokenless.on_started();
             pending.is_tokenless_write = true;
         }
@@ -82,7 +94,6 @@ impl<H: Host> Clients<H> {
         {
             pending.permit = Some(self.host.permit());
         }
-        request.set_taken_up(taken_up_us);
         request.set_guards_lapse(pending.guards_lapse_us.into_iter().chain(pending.time_lapse_us).min());
         pending.transaction = Some(request.clone());
         Some(())

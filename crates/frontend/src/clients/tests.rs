@@ -533,11 +533,12 @@ fn a_late_script_gets_its_error_unless_a_leader_could_still_make_it_write() {
 
 #[test]
 fn the_time_that_a_write_has_waited_counts_against_its_limit() {
-    for (now_us, taken_up_us) in [(SECOND_US / 2, SECOND_US / 2), (3 * SECOND_US / 2, SECOND_US)] {
+    for now_us in [SECOND_US / 2, 3 * SECOND_US / 2] {
         let mut frontend = clients();
         connect(&mut frontend, "SET k v\r\n");
         let (ticket, attempt) = receive(&mut frontend, now_us).remove(0);
-        assert_eq!(frontend.prepare(ticket, attempt, now_us).unwrap().taken_up_us(), Some(taken_up_us));
+        let deadline = frontend.prepare(ticket, attempt, now_us).unwrap().write_deadline();
+        assert_eq!(deadline.unwrap().left_us(now_us), 2 * SECOND_US - now_us);
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A client that gives up closes its connection, and goes on elsewhere. A write that it has left behind must not overwrite
 //! its later ones, and the node may never learn of the close. So every command has a **stamp**: a time at which its client
-//! had not closed. A write without a token is proposed within [`MAX_AGE_US`] of its stamp, or never.
+//! had not closed. The [deadline](skein_data::WriteDeadline) of a write without a token is [`MAX_AGE_US`] after its stamp.
 //!
 //! 1. **Arrival.** Input is stamped with the last time at which its socket was known to be empty.
 //! 2. **Back-pressure.** While the node does not read, input grows old in the sender's buffers. So stamps stand still for
@@ -28,12 +28,12 @@ mod tests;
 
 use std::collections::VecDeque;
 
-pub use skein_commands::limits::MAX_AGE_US;
+pub use skein_data::MAX_AGE_US;
 
 use crate::socket::Progress;
 
-/// The part of that which the replica allows from when a write is [taken up](skein_protocol::Prepared::set_taken_up).
-const PROPOSAL_US: u64 = 1_000_000;
+/// Up to this age a stamp leaves a write ample time.
+const FRESH_US: u64 = MAX_AGE_US / 2;
 
 /// A receive buffer may be full with this much unread input. No system's first window is smaller.
 const FULL_BYTES: u64 = 8 << 10;
@@ -169,7 +169,7 @@ impl Stamps {
     }
 
     /// The latest stamp that can be proven for a command. `waiting_bytes` have been read ahead. The kernel is asked only if
-    /// the command would otherwise have less than the usual time.
+    /// the command would otherwise not be fresh.
     pub fn renew(
         &mut self,
         stamp_us: u64,
@@ -184,7 +184,7 @@ impl Stamps {
         let stamp_us = if is_answering { stamp_us.max(self.newest_us) } else { stamp_us };
         let is_bulk_load =
             !self.is_closed && self.backlog_bytes.max(waiting_bytes as u64) >= BULK_BYTES as u64;
-        if now_us + PROPOSAL_US >= stamp_us.max(self.alive_us) + MAX_AGE_US
+        if now_us >= stamp_us.max(self.alive_us) + FRESH_US
             && let Some(now) = progress()
         {
             // Many loaders write everything before they read, and so run out of room for replies. A socket that is closed
@@ -200,10 +200,8 @@ impl Stamps {
         stamp_us.max(open_us)
     }
 
-    /// The latest time from which the replica may count the limit of a write with this stamp. `None` if it must not start.
-    /// A client that has closed has probably given up, so its write gets no shortened limit.
-    pub fn limit_begins_us(&self, stamp_us: u64, now_us: u64) -> Option<u64> {
-        let begins_us = stamp_us + MAX_AGE_US - PROPOSAL_US;
-        (now_us < begins_us + if self.is_closed { 0 } else { PROPOSAL_US }).then_some(begins_us)
+    /// Whether a write with this stamp may start. A client that has closed has probably given up, so its write must be fresh.
+    pub fn may_start(&self, stamp_us: u64, now_us: u64) -> bool {
+        now_us < stamp_us + if self.is_closed { FRESH_US } else { MAX_AGE_US }
     }
 }

@@ -118,8 +118,8 @@ fn the_kernel_is_asked_seldom_and_not_for_a_fresh_command() {
 #[test]
 fn a_write_starts_within_two_seconds_of_its_stamp_or_within_one_if_its_client_has_closed() {
     let mut stamps = Stamps::new(0);
-    let starts = |stamps: &Stamps| [999, 1_200, 2_000].map(|now_ms| stamps.limit_begins_us(0, now_ms * MS));
-    assert_eq!(starts(&stamps), [Some(1_000 * MS), Some(1_000 * MS), None]);
+    let starts = |stamps: &Stamps| [999, 1_200, 2_000].map(|now_ms| stamps.may_start(0, now_ms * MS));
+    assert_eq!(starts(&stamps), [true, true, false]);
     stamps.on_closed();
-    assert_eq!(starts(&stamps), [Some(1_000 * MS), None, None]);
+    assert_eq!(starts(&stamps), [true, false, false]);
 }

@@ -31,7 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skein_data::script::{RunKind, Turn, has_read_time};
-use skein_data::{Answer, Map, ShardId, Verdict, Walk};
+use skein_data::{Answer, Map, ShardId, Verdict, Walk, WriteDeadline};
 use smallvec::SmallVec;
 
 use self::continuations::{Postponed, Reaping, Requester};
@@ -112,8 +112,8 @@ struct Job {
     parts: SmallVec<[(ShardId, Arc<PreparedPart>); 2]>,
     unit_starts: Option<Arc<[u32]>>,
     writes: bool,
-    /// If it has a [`TimeLimit`], the monotonic time from which that counts.
-    taken_up_us: Option<u64>,
+    /// Set if it writes without a token. Every copy of every attempt has a [`TimeLimit`] that ends by then.
+    write_deadline: Option<WriteDeadline>,
     /// See [`Prepared::set_guards_lapse`].
     guards_lapse_us: Option<u64>,
     footprint: Footprint,
@@ -190,8 +190,10 @@ struct Copies {
 impl Job {
     #[inline]
     fn new(requester: Requester, request: Prepared, cx: &Context) -> Self {
-        let taken_up_us = request.taken_up_us.unwrap_or(cx.monotonic_us.saturating_sub(request.waited_us));
+        let from_admission =
+            || WriteDeadline::new(cx.monotonic_us.saturating_sub(request.waited_us), request.written_bytes());
         let is_limited = request.writes_without_token() && matches!(requester, Requester::Client(_));
+        let write_deadline = is_limited.then(|| request.write_deadline.unwrap_or_else(from_admission));
         let Prepared { parts, writes, bytes, is_sparse, is_last, is_impatient, .. } = request;
         let footprint = Footprint::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
         let run_kind = request.script_run.as_ref().map(|run| run.kind).filter(|_| parts.len() > 1 && writes);
@@ -204,7 +206,7 @@ impl Job {
             parts,
             unit_starts: request.unit_starts,
             writes,
-            taken_up_us: is_limited.then_some(taken_up_us),
+            write_deadline,
             guards_lapse_us: request.guards_lapse_us,
             footprint,
             is_last,
@@ -238,25 +240,23 @@ impl Job {
         !self.writes && self.parts.len() == 1 && !self.parts[0].1.is_cross_shard_read
     }
 
-    /// How much of its [`TimeLimit`] is left, if it has one. Pauses of the process count against it.
+    /// How long until its [`WriteDeadline`], if it has one. Pauses of the process count against it.
     fn left_us(&self, cx: &Context) -> Option<u64> {
-        let allowed_us = cx.settings.timing.refuse_us * 3 / 2 + 4 * cx.round_trip_us();
-        Some((self.taken_up_us? + allowed_us).saturating_sub(cx.monotonic_us))
+        Some(self.write_deadline?.left_us(cx.monotonic_us))
     }
 
     fn time_limit(&self, shard: ShardId, directory: &Directory, cx: &Context) -> Option<TimeLimit> {
         if !self.has_time_limit() {
             return None;
         }
-        let (sent, bulk_bytes) = (directory.time(shard, cx), self.footprint.bulk_bytes());
-        let limit = TimeLimit::new(sent, self.left_us(cx).unwrap_or(u32::MAX.into()), bulk_bytes);
+        let limit = TimeLimit::new(directory.time(shard, cx), self.left_us(cx).unwrap_or(u64::MAX));
         Some(self.guards_lapse_us.map_or(limit, |at_us| limit.at_most(at_us.saturating_sub(cx.monotonic_us))))
     }
 
     /// A read needs none for its guards, since its reply can still be dropped. But a leader dates no `TIME` without one.
     fn has_time_limit(&self) -> bool {
         let has_time = || self.parts.iter().any(|(_, part)| has_read_time(&part.steps));
-        self.taken_up_us.is_some() || (self.guards_lapse_us.is_some() && (self.writes || has_time()))
+        self.write_deadline.is_some() || (self.guards_lapse_us.is_some() && (self.writes || has_time()))
     }
 
     fn have_guards_lapsed(&self, cx: &Context) -> bool {

@@ -124,7 +124,11 @@ impl Delegate {
             Ok(_) if job.is_overdue(cx) || job.have_guards_lapsed(cx) => {
                 self.reply(job, Err(Refusal::Blocked), cx)
             }
-            Ok(_) if job.left_us(cx) == Some(0) => self.reply(job, Err(Refusal::Late), cx),
+            Ok(_) if job.left_us(cx) == Some(0) => {
+                // What has used up its time says more than that it is late.
+                let refusal = if job.quickest_us < u32::MAX { Refusal::Outdated } else { Refusal::Late };
+                self.reply(job, Err(refusal), cx)
+            }
             Ok(_) if job.has_counted_fields_in_vain() => {
                 self.reply(job, Ok(Answer::Stale(Box::default())), cx)
             }

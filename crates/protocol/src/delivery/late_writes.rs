@@ -1,87 +1,138 @@
-//! Keeping a write without a token from landing long after its proposal.
+//! Keeping a write without a token ahead of all that comes after its [deadline](skein_data::WriteDeadline).
 //!
-//! Its [time limit](crate::TimeLimit) is checked when it is proposed, and timers abandon it if it then waits too long. That leaves two ways.
+//! It is proposed by then or never, since its [`TimeLimit`] says so. But it may be open for much longer, and is then **overdue**. No timer
+//! of the leader bounds that time, so these rules keep it from mattering:
 //!
+//! - It counts as voted on. So reads wait for it, and no script takes one of its keys.
 //! - Its timestamp may still rise, by any amount if another shard's clock is fast, and put it behind whatever this leader proposes meanwhile.
-//!   So once it is **overdue**, parts that conflict with it are rejected until its timestamp is final. Their delegates try again.
-//! - Timers leave out the pauses of the process. So a write that has become overdue in a pause is abandoned, if it still can be.
+//!   So parts that conflict with it are set aside at the throttle until its timestamp is final.
+//! - If it is a script, it takes no further key, for later requests may have used that.
+//! - It is abandoned if a proposal is still missing, or if reads cannot wait for it.
 //!
-//! An inherited write is overdue at once if the shard's time may have stood still since its proposal.
+//! The log has no limits. An inherited write may have been proposed just before its deadline, and so is overdue at once.
 
 use skein_data::{Timestamp, View};
 use skein_multicast::Phase;
 
-use super::flow::Objection;
-use super::overlay::Overlay;
-use super::{Conflicts, Env, Open, OpenTxns, Scheduler};
+use super::{Conflicts, Env, Open, OpenTxns, Queues, Scheduler, Throttle};
 use crate::context::Context;
-use crate::{Mark, PreparedPart, TxnId};
+use crate::{Mark, PreparedPart, TimeLimit, TxnId};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct LateWrites {
-    /// The latest proposal of an overdue write whose timestamp may rise.
-    last_unplaced: Option<Timestamp>,
-    /// That stays right until this time of the monotonic clock.
-    valid_until_us: u64,
+    /// The overdue writes whose timestamps could still rise at the last review, in the order of their proposals.
+    unplaced: Vec<(Timestamp, TxnId)>,
+    /// The parts that have been set aside for those.
+    waiting: Vec<TxnId>,
+    /// Those are being served.
+    pub is_resuming: bool,
+    /// No other write is overdue before this time of the monotonic clock.
+    next_due_us: u64,
 }
 
-/// Whether it may be a write without a token. The log has no limits, and only one shard has the token.
-/// In a batch, one member's token does nothing for the others.
-fn may_have_limit(open: &Open) -> bool {
-    let may_lack_token =
-        || open.part.token.is_none() && !open.part.is_cross_shard_read && open.part.control().is_none();
-    if open.progress.is_inherited() { may_lack_token() } else { open.limit.is_some() }
+/// How much of `limit` is left at this leader.
+pub(super) fn left_us(limit: TimeLimit, cx: &Context) -> u64 {
+    limit.left_us(|sent| {
+        // At each change of leader, the shard's time may have lost a message delay.
+        let elections = u64::from(cx.leaders_time().ballot.round.saturating_sub(sent.ballot.round));
+        Some(cx.shard_clock.age_us(sent, cx.monotonic_us)? + elections * cx.round_trip_us())
+    })
+}
+
+impl Open {
+    /// Looking a sweep ahead spares a review for each millisecond.
+    pub(super) fn is_overdue(&self, cx: &Context) -> bool {
+        cx.monotonic_us + cx.timing.sweep_us >= self.timers.overdue_us
+    }
+
+    /// Only one shard has the token. In a batch, one member's token does nothing for the others.
+    fn may_lack_token(&self) -> bool {
+        self.part.token.is_none() && !self.part.is_cross_shard_read && self.part.control().is_none()
+    }
+
+    fn may_rise(&self) -> bool {
+        matches!(self.progress.phase(), Phase::Proposed | Phase::Tentative(_))
+            && self.others().next().is_some()
+    }
 }
 
 impl LateWrites {
-    /// Finds the overdue writes, and returns those that must be abandoned.
-    #[cold]
-    fn review(&mut self, all: &OpenTxns, cx: &mut Context) -> Vec<TxnId> {
-        cx.count_steps(all.len());
-        let (timing, mut paused) = (&cx.timing, Vec::new());
-        let (mut last_unplaced, mut valid_us) = (None, timing.refuse_us);
-        for (&id, open) in all.iter().filter(|(_, open)| open.progress.is_undecided() && may_have_limit(open))
-        {
-            let logged_us = open.proposed.window.now_ms * 1_000;
-            let age_us = match open.progress.is_inherited() {
-                true => cx.shard_clock.age_of_logged_us(logged_us, cx.monotonic_us).unwrap_or(u64::MAX),
-                false => cx.leaders_time().time_us.saturating_sub(logged_us),
-            };
-            // Looking a sweep ahead spares a review for each millisecond.
-            let left_us = timing.refuse_us.saturating_sub(age_us);
-            valid_us = valid_us.min(left_us.max(timing.sweep_us));
-            if left_us > timing.sweep_us {
-                continue;
-            }
-            let uncounted_us = age_us.saturating_sub(cx.now_us - open.timers.opened_us);
-            let may_rise = match open.progress.phase() {
-                // This leader's own is abandoned as soon as it is in the way.
-                Phase::Proposed => open.progress.is_inherited(),
-                phase => matches!(phase, Phase::Tentative(_)),
-            };
-            if open.limit.is_some() && uncounted_us > timing.failover_us() && open.may_be_abandoned() {
-                paused.push(id);
-            } else if may_rise && open.others().next().is_some() {
-                last_unplaced = last_unplaced.max(Some(open.proposed.timestamp));
-            }
+    #[inline]
+    pub fn on_proposed(&mut self, open: &mut Open, cx: &Context) {
+        if let Some(limit) = open.limit {
+            open.timers.overdue_us = cx.monotonic_us + left_us(limit, cx);
+            self.next_due_us = self.next_due_us.min(open.timers.overdue_us);
         }
-        *self = Self { last_unplaced, valid_until_us: cx.monotonic_us + valid_us };
-        paused
     }
 
-    /// Objects to a part that has just arrived, if an overdue write could end up behind it.
+    pub fn on_inherited(&mut self, open: &mut Open) {
+        if open.may_lack_token() {
+            (open.timers.overdue_us, self.next_due_us) = (0, 0);
+        }
+    }
+
+    /// Finds the overdue writes, and returns those that must be abandoned.
+    #[cold]
+    fn review(
+        &mut self,
+        all: &OpenTxns,
+        conflicts: &mut Conflicts,
+        clock: u64,
+        cx: &mut Context,
+    ) -> Vec<TxnId> {
+        cx.count_steps(all.len());
+        (self.unplaced, self.next_due_us) = (Vec::new(), u64::MAX);
+        let mut to_abandon = Vec::new();
+        for (&id, open) in all.iter().filter(|(_, open)| open.progress.is_undecided()) {
+            if !open.is_overdue(cx) {
+                self.next_due_us = self.next_due_us.min(open.timers.overdue_us);
+                continue;
+            }
+            let is_ahead_of_reads = conflicts.keep_reads_behind(open.lock);
+            if is_ahead_of_reads {
+                // Its lock may yet move to a tentative timestamp.
+                conflicts.mark_voted(open.lock, clock);
+            }
+            let lacks_proposal = matches!(open.progress.phase(), Phase::Proposed) && open.may_rise();
+            if (lacks_proposal || !is_ahead_of_reads) && open.may_be_abandoned() {
+                to_abandon.push(id);
+            } else if open.may_rise() {
+                self.unplaced.push((open.proposed.timestamp, id));
+            }
+        }
+        self.unplaced.sort_unstable();
+        to_abandon
+    }
+
+    /// Whether an overdue write could end up behind a part that has just arrived.
     #[inline]
-    pub fn screen(
+    pub fn could_be_passed_by(
         &self,
         (id, part): (TxnId, &PreparedPart),
-        (conflicts, overlay): (&Conflicts, &Overlay),
+        Queues { conflicts, overlay, .. }: Queues,
         store: &impl View,
         cx: &mut Context,
-    ) -> Result<(), Objection> {
-        let Some(floor) = self.last_unplaced else { return Ok(()) };
+    ) -> bool {
+        let Some(&(floor, _)) = self.unplaced.last() else { return false };
         let claims = part.claims_by(|key| overlay.find(key).filter(|&row| conflicts.is_claimed(row)));
-        let passes = conflicts.would_pass((id, part), claims, floor, false, &overlay.over(store), cx);
-        if passes { Ok(()) } else { Err(Mark::AbandonedBehindDoubt.into()) }
+        !conflicts.would_pass((id, part), claims, floor, false, &overlay.over(store), cx)
+    }
+
+    /// Keeps such a part, which the throttle has just queued, out of that queue.
+    pub fn set_aside(&mut self, id: TxnId, throttle: &mut Throttle, cx: &Context) {
+        if throttle.holds(id) && throttle.set_aside(id, cx) {
+            self.waiting.push(id);
+        }
+    }
+
+    /// The parts that may no longer have to wait.
+    #[inline]
+    pub fn take_ready(&mut self, all: &OpenTxns) -> Vec<TxnId> {
+        let mut has_changed = self.unplaced.is_empty();
+        while self.unplaced.pop_if(|(_, late)| !all.get(late).is_some_and(Open::may_rise)).is_some() {
+            has_changed = true;
+        }
+        if has_changed { std::mem::take(&mut self.waiting) } else { Vec::new() }
     }
 }
 
@@ -89,9 +140,25 @@ impl Scheduler {
     /// This must precede every request.
     #[inline]
     pub(super) fn review_late_writes(&mut self, env: &mut Env) {
-        if env.cx.monotonic_us >= self.late_writes.valid_until_us {
-            let paused = self.late_writes.review(&self.open, env.cx);
-            self.abandon_all(paused, Mark::AbandonedOverdue, env);
+        if env.cx.monotonic_us >= self.late_writes.next_due_us {
+            let clock = self.leader.clock();
+            let to_abandon = self.late_writes.review(&self.open, &mut self.conflicts, clock, env.cx);
+            self.abandon_all(to_abandon, Mark::AbandonedOverdue, env);
         }
     }
+}
+
+/// Goes on with the parts that have waited for overdue writes. Returns whether there were any.
+#[inline]
+pub(super) fn resume_waiting(scheduler: &mut Scheduler, store: &impl View, env: &mut Env) -> bool {
+    let ready = scheduler.late_writes.take_ready(&scheduler.open);
+    env.cx.count_steps(ready.len());
+    for &id in &ready {
+        if let Some(request) = scheduler.throttle.take_back(id) {
+            scheduler.late_writes.is_resuming = true;
+            scheduler.resume(id, request, store, env);
+            scheduler.late_writes.is_resuming = false;
+        }
+    }
+    !ready.is_empty()
 }

@@ -94,6 +94,8 @@ pub(super) struct Timers {
     pub progress_us: u64,
     pub next_query: Backoff,
     pub fates_queried_us: u64,
+    /// From this time of the monotonic clock, which counts pauses, it is [overdue](super::late_writes).
+    pub overdue_us: u64,
 }
 
 /// How far the [dating](super::dating) of a transaction has come.
@@ -202,6 +204,7 @@ impl Open {
             progress_us: now_us,
             next_query,
             fates_queried_us: now_us,
+            overdue_us: u64::MAX,
         };
         let (stage, limit, withholds_summary, withheld, dating) = Default::default();
         Box::new(Self {

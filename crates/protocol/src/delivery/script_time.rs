@@ -7,6 +7,7 @@
 use skein_data::script::{MAX_TIME_AGE_US, has_read_time};
 
 use super::Open;
+use super::late_writes::left_us;
 use crate::context::Context;
 use crate::{PreparedPart, TimeLimit};
 
@@ -17,7 +18,7 @@ impl Open {
 
     /// Whether its `TIME` is too old for it to take effect now.
     pub(super) fn has_lapsed(&self, cx: &Context) -> bool {
-        let allows = |limit: TimeLimit| limit.allows(|sent| cx.shard_clock.age_us(sent, cx.monotonic_us));
+        let allows = |limit: TimeLimit| left_us(limit, cx) > 0;
         self.has_read_time() && !self.limit.is_some_and(allows)
     }
 }
@@ -32,6 +33,6 @@ pub(super) fn limit_after_run(
     if !has_read_time(&fresh.steps) || has_read_time(&arrived.steps) {
         return limit;
     }
-    let from_now = || TimeLimit::new(Some(cx.leaders_time()), MAX_TIME_AGE_US, 0);
+    let from_now = || TimeLimit::new(Some(cx.leaders_time()), MAX_TIME_AGE_US);
     Some(limit.map_or_else(from_now, |limit| limit.at_most(MAX_TIME_AGE_US)))
 }

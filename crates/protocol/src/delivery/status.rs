@@ -61,11 +61,9 @@ impl Scheduler {
                 lacks_a_shard && open.others().any(|shard| env.directory.is_down(shard, env.cx));
             // The throttle lets a large part vote only once the followers have it. An abandon entry would commit no sooner.
             let is_replicating = || open.index() > env.group.commit() && self.throttle.holds(id);
-            // A write without a token gets no time for a distance, which may be a pause that was taken for one.
-            let distant = || open.others().filter(|_| open.limit.is_none());
             let is_overdue = || {
                 open.may_be_abandoned()
-                    && (is_hopeless || env.cx.is_past(open.timers.counted_us + refuse_us, distant()))
+                    && (is_hopeless || env.cx.is_past(open.timers.counted_us + refuse_us, open.others()))
             };
             // On slow disks, abandoning those that wait at a key would not free it: each keeps its place for another save, and the
             // next is overdue by then. Its client may give up meanwhile, so reads must not show that it has had no effect.

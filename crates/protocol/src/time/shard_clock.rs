@@ -75,12 +75,6 @@ impl ShardClock {
             .then(|| own.time_us.abs_diff(reading.time_us))
     }
 
-    /// The same for a time in the log, whose ballot is not known.
-    pub fn age_of_logged_us(&self, logged_us: u64, now_us: u64) -> Option<u64> {
-        let age_us = self.read(now_us)?.time_us.saturating_sub(logged_us);
-        (logged_us > self.steady_since?.time_us).then_some(age_us)
-    }
-
     /// Continues the count as the leader of `ballot`, from no earlier than `logged_us`. A shard's first leader starts
     /// at the Unix time, only to make the numbers easier to read.
     pub fn lead(&mut self, ballot: Ballot, logged_us: u64, now_us: u64, wall_us: u64) {

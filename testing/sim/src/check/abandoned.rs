@@ -1,9 +1,9 @@
 //! A client may abandon its connection at any time, and go on through another node. So a write without a token must not
 //! overwrite one that was taken up long after it.
 //!
-//! This is checked for all small writes, whatever the shards' wall clocks say.
+//! This is checked for all small writes, whatever the shards' wall clocks and distances are.
 
-use skein_data::{Claim, Key, Map, ShardId};
+use skein_data::{Claim, Key, Map, ShardId, WriteDeadline};
 use skein_protocol::{Delivery, Prepared, Settings, Ticket};
 
 use super::{CheckResult, Invariant, ensure};
@@ -11,8 +11,11 @@ use super::{CheckResult, Invariant, ensure};
 /// A larger request gets time for its transfer.
 const SMALL_BYTES: usize = 4 << 10;
 
+/// The figure in the manual.
+const PROMISED_US: u64 = 2_000_000;
+
 pub(crate) struct Abandoned {
-    /// The time limit, with the longest round trips that a node can measure.
+    /// What is promised. If the cluster's timers are much shorter than usual, so is its run, and this shrinks with them.
     patience_us: u64,
     /// When each request was taken up, and whether it is checked.
     requests: Map<Ticket, (u64, bool)>,
@@ -23,7 +26,13 @@ pub(crate) struct Abandoned {
 impl Abandoned {
     pub fn new(settings: &Settings) -> Self {
         let (requests, latest) = Default::default();
-        Self { patience_us: settings.timing.refuse_us * 5 / 2, requests, latest }
+        Self { patience_us: PROMISED_US.min(settings.timing.refuse_us * 20 / 7), requests, latest }
+    }
+
+    /// The deadline of a request that has come through no frontend, and is taken up now.
+    pub fn deadline(&self, request: &Prepared, now_us: u64) -> WriteDeadline {
+        let usual = WriteDeadline::new(now_us, request.written_bytes());
+        usual.no_later_than(usual.left_us(0) - (PROMISED_US - self.patience_us))
     }
 
     pub fn on_taken_up(&mut self, ticket: Ticket, request: &Prepared, now_us: u64) {

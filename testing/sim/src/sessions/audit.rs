@@ -2,12 +2,10 @@
 //!
 //! Every write appends its own number to its keys. So the keys' last values show which writes were applied, and in what order.
 
-use skein_frontend::MAX_AGE_US;
-
 use crate::check::{CheckResult, Invariant, ensure};
 
-/// Beyond [`MAX_AGE_US`], a replica allows a write 50 ms and a few round trips.
-const LATE_US: u64 = MAX_AGE_US + 200_000;
+/// The figure in the manual.
+const LATE_US: u64 = 2_000_000;
 
 /// Stands for the length of a key that a write's reply does not show.
 pub(super) const UNTOLD: usize = usize::MAX;

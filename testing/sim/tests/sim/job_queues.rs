@@ -78,7 +78,7 @@ fn work_off(messages: &str, link_ms: u64) -> TestResult<(u64, u64, u64)> {
 }
 
 /// A node refuses a write without a token after this long.
-const MAX_WAIT_MS: u64 = skein_commands::limits::MAX_AGE_US / 1_000;
+const MAX_WAIT_MS: u64 = skein_data::MAX_AGE_US / 1_000;
 
 #[test]
 fn a_queue_without_a_tag_is_not_refused() -> TestResult {

@@ -50,10 +50,12 @@ impl Objection {
 
 impl Intake<'_> {
     /// Objects to a new part because of a full disk, overload or a congested key, or else says when to propose it.
+    /// One that `has_queued` at its keys already is not turned away from them now.
     pub(super) fn admission(
         &mut self,
         id: TxnId,
         (part, destinations): (&PreparedPart, &[ShardId]),
+        has_queued: bool,
         store: &impl View,
         env: &Env,
     ) -> Result<Admission, Objection> {
@@ -83,7 +85,7 @@ impl Intake<'_> {
             return Ok(Admission::Later);
         }
         self.throttle.charge(handling_bytes, env.cx);
-        let backpressure = self.backpressure(part, store, env.cx);
+        let backpressure = self.backpressure(part, store, env.cx).filter(|_| !has_queued);
         let notice =
             backpressure.map(|backpressure| queues!(self).contention(id, part, backpressure, env.cx));
         match backpressure {

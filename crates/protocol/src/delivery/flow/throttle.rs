@@ -39,7 +39,7 @@ const NEEDS_PAUSES_US: u64 = 50_000;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Throttle {
     queue: VecDeque<Queued>,
-    /// Those that wait for [their records](crate::delivery::fetching) instead.
+    /// Those that wait for [their records](crate::delivery::fetching) or for [overdue writes](crate::delivery::late_writes) instead.
     aside: Map<TxnId, Queued>,
     /// The memory used by each queued item. A delegate's resend is not queued again.
     queued: Map<TxnId, u64>,

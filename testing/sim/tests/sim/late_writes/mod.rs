@@ -1,5 +1,6 @@
 //! A write without a token takes effect soon or never, because its client may have gone on to later writes.
 
+mod deadlines;
 mod fast_clocks;
 mod patience;
 mod stamps;
