@@ -104,6 +104,7 @@ The `Status:` line under each title says whether the entry still applies.
 - [A map of many ranges](many-ranges.md)
 - [Rival operators, and changes that win by a higher number](rival-operators.md)
 - [Keeping an old write ahead of new ones](overdue-writes.md)
+- [One deadline for each write without a token](one-deadline.md)
 - [The change feed](change-feed.md)
 - [Adding and removing shards](roster.md)
 - [Rebalancing](rebalancing.md)

@@ -1,6 +1,6 @@
 # Keeping an old write ahead of new ones
 
-Status: current.
+Status: partly replaced by [one deadline for each write](one-deadline.md), which also closes [what stayed](#what-stays).
 
 ## The problem
 

@@ -1,0 +1,19 @@
+# A small write got the time that its neighbours' bytes needed
+
+Status: fixed. A model found it, testing shared turns on real processes.
+
+## How it showed
+
+256 scripts of 6 kB shared a turn, and their node was paused. They landed on writes that were sent 3.5 s after their sockets had closed. A tiny `SET` in one round with a large one did the same.
+
+## Cause
+
+The delegate added 4 s for each megabyte of the whole transaction.
+
+## Fix
+
+The allowance is part of [each write's own deadline](../one-deadline.md), and writes that travel together have the earliest. Rounds of large values grow only as far as their link allows. That entry has the cost, and a cure that failed.
+
+## Test
+
+`a_small_write_gets_no_time_for_the_bytes_of_its_neighbour` and `large_values_share_a_round_only_as_far_as_their_link_allows`, in `testing/sim/tests/sim/late_writes/deadlines.rs`.
