@@ -111,6 +111,15 @@ def does_not_call_an_order_bad_when_it_cannot_tell(cluster):
         expect("the status of an order that is too old", answer, "500")
 
 
+def rejects_a_name_that_no_letter_could_be_filed_under(cluster):
+    with contextlib.closing(Service(cluster.environment["SKEIN_URL"])) as service:
+        try:
+            answer = service.post("top-ups", rider="\N{CJK UNIFIED IDEOGRAPH-4E00}" * 64, amount=MONEY)
+        except Failure as failure:
+            answer = str(failure).partition(" got ")[2][:3]
+        expect("the status of a name of 192 bytes", answer, "400")
+
+
 def serves_the_waiting_list_in_order(cluster):
     with contextlib.closing(Service(cluster.environment["SKEIN_URL"])) as service:
         train, [ann, bob, eve, joe] = service.set_up(4)
@@ -200,6 +209,7 @@ TESTS = [
     confirms_each_sale_once_though_the_sender_is_killed,
     books_and_pages,
     does_not_call_an_order_bad_when_it_cannot_tell,
+    rejects_a_name_that_no_letter_could_be_filed_under,
     serves_the_waiting_list_in_order,
     keeps_its_books_through_the_death_of_the_leader,
 ]

@@ -38,7 +38,9 @@ LARGEST = {"seat": 2_000, "seats": 2_000, "count": 100, "fare": 10**9, "amount":
 def checked(name, value):
     if name in LARGEST and 0 < int(value) <= LARGEST[name]:
         return int(value)
-    if name not in LARGEST and re.fullmatch(r"[\w -]{1,300}" if name == "after" else r"[\w-]{1,64}", value):
+    # Names are counted in bytes, because three of them must fit in the name of a letter's file.
+    pattern, most_bytes = (r"[\w -]+", 300) if name == "after" else (r"[\w-]+", 64)
+    if name not in LARGEST and re.fullmatch(pattern, value) and len(value.encode()) <= most_bytes:
         return value
     raise ValueError(f"bad {name}")
 

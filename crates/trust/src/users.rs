@@ -39,6 +39,19 @@ struct User {
     only: Option<ListedAcl>,
 }
 
+/// What a restricted user's lines must have. The databases are written last.
+#[derive(Deserialize)]
+struct Restricted {
+    #[serde(rename = "only")]
+    _only: LastList,
+}
+
+#[derive(Deserialize)]
+struct LastList {
+    #[serde(rename = "databases")]
+    _databases: Vec<u8>,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(try_from = "Restrictions", into = "Restrictions")]
 struct ListedAcl(Arc<Acl>);
@@ -139,7 +152,11 @@ impl Users {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let text = files::read(path)?;
         let lines = Vec::from_iter(text.lines().map(|line| line.strip_prefix(MARK).unwrap_or(line)));
-        toml::from_str(&lines.join("\n")).map_err(files::malformed(path, "a list of users"))
+        let malformed = || files::malformed(path, "a list of users");
+        // A file that has been cut short must not lift a restriction.
+        let marked = Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix(MARK)));
+        toml::from_str::<BTreeMap<String, Restricted>>(&marked.join("\n")).map_err(malformed())?;
+        toml::from_str(&lines.join("\n")).map_err(malformed())
     }
 
     pub fn save(&self, path: &Path) -> Result<(), Error> {
@@ -222,4 +239,31 @@ impl Users {
 
 fn hash(password: &[u8]) -> Hash {
     Hash(digest(&SHA256, password).as_ref().try_into().expect("SHA-256 has 32 bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_cut_anywhere_gives_no_user_more_rights() {
+        let (mut users, file) = (Users::default(), tempfile::NamedTempFile::new().unwrap());
+        let list = |pattern: &str| Some(vec![pattern.to_owned()]);
+        let only = Restrictions {
+            keys: list("shop:*"),
+            read_keys: None,
+            channels: list("news"),
+            databases: Some(vec![3]),
+        };
+        for (name, only) in [("admin", &Restrictions::default()), ("shop", &only)] {
+            users.change(name, (Some(Rights::Admin), only), PasswordChange::Replace).unwrap();
+        }
+        let text = users.to_text();
+        for length in (0..=text.len()).rev() {
+            std::fs::write(file.path(), &text[..length]).unwrap();
+            let found = Users::load(file.path()).ok().and_then(|it| it.permissions_of("shop"));
+            assert!(found == users.permissions_of("shop") || found.is_none(), "{}", &text[..length]);
+            assert!(found.is_some() || length < text.len());
+        }
+    }
 }
