@@ -76,7 +76,7 @@ The manual now keeps what a user acts on. The rules below are as binding, but fe
 
 - A difference reads only its first input in full. Unions, intersections and differences count two operations for each key.
 - A large record counts once toward a transaction's cost, however many commands use it.
-- A hash, set or sorted set refuses a new member if others whose names hash alike fill 1 MiB of its page, or if eight have the same 32-bit hash. That takes crafted names, or draining millions of additions in scan order.
+- A hash, set or sorted set refuses a new member if others whose names hash alike fill 1 MiB of its page, or if eight have the same 32-bit hash. That takes draining millions of additions in scan order, or crafted names in a collection from before level 5.
 - `EXPIRETIME` converts a TTL back by the leader's present clock.
 - Expired keys are deleted in the background. If that falls behind, commands that set TTLs are slowed, as under overload.
 - After `PX 1500`, a key's `TTL` is about to change. A block that sets such TTLs on several shards and reads them back shows the later value. A script fails, and so may a block with `LMOVE`, `MSETNX` or `EXPIRE … GT`.

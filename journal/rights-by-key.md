@@ -56,7 +56,7 @@ Each connection has its own counters, which only its thread writes, and the node
 
 - **A list that is not given stays as it was,** so no change of a password or a role lifts a restriction.
 - **A restricted admin keeps only `FLUSHDB`,** of a database whose keys are all its own. Caches call that.
-- **Scans and `DBSIZE` leave out other users' keys,** where Redis shows them. They still walk over all.
+- **Scans and `DBSIZE` leave out other users' keys,** where Redis shows them. They still walk over all. Their cursors [told of those keys](bugs/restricted-user-learns-hidden-names.md) at first.
 
 ## Checks
 

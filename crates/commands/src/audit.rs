@@ -112,6 +112,12 @@ impl Auditor {
         }
     }
 
+    pub fn on_denied_call(&self, client: &Client, call: AdminCommand, node: &dyn NodeInfo) {
+        let name = call.name.to_uppercase();
+        let words = Vec::from_iter([&name[..]].into_iter().chain(call.subcommand).chain(["in a script"]));
+        self.report(client, Deed::Denied, &words.join(" "), node);
+    }
+
     #[cold]
     fn on_failed_login(&self, command: &Command, args: Args, node: &dyn NodeInfo) {
         let user = match (command.name, args) {

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use skein_data::{Blob, Database, Level, ShardId, parse_integer};
 
-use crate::audit::{Auditor, Caller};
+use crate::audit::{AdminCommand, Auditor, Caller};
 use crate::block::{Block, copy_words, size_of_words};
 use crate::error::{Error, ProtocolError};
 use crate::family::channels::{self, Change, Effect};
@@ -141,6 +141,10 @@ impl Interpreter {
 
     pub fn audit_script(&self, transaction: &skein_data::Transaction, node: &dyn NodeInfo) {
         self.auditor.on_script(&self.client, transaction, node);
+    }
+
+    pub fn audit_denied_call(&self, call: AdminCommand, node: &dyn NodeInfo) {
+        self.auditor.on_denied_call(&self.client, call, node);
     }
 
     pub fn show_only_shard(&mut self, shard: ShardId) {
@@ -690,17 +694,18 @@ fn is_queued(action: Action) -> bool {
 }
 
 fn add_steps(plan: &mut Plan, command: &Command, args: Args, node: &dyn NodeInfo) -> Result<Shape, Error> {
-    match command.action {
+    let first = plan.steps().len();
+    let shape = match command.action {
         Action::Data(planner) => {
             plan.level = node.level();
             planner(plan, args)
         }
-        Action::Procedure(parse) => {
-            procedure::plan(plan, (command.name, command.writes), node.level(), parse, args)
-        }
+        Action::Procedure(parse) => procedure::plan(plan, (command.name, command.writes), node, parse, args),
         Action::Publish(kind) => channels::publish(plan, kind, args, 0),
         _ => unreachable!("{} has no steps", command.name),
-    }
+    }?;
+    plan.seed_tables(first, || (node.level() >= Level::FIXES).then(|| node.draw_secret()));
+    Ok(shape)
 }
 
 fn answer(

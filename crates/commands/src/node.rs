@@ -114,6 +114,10 @@ pub trait NodeInfo: ScriptHost {
     fn authenticate(&self, _user: &[u8], _password: &[u8]) -> Option<Permissions> {
         None
     }
+    /// A number that no client can guess, whatever others it has learned.
+    fn draw_secret(&self) -> u64 {
+        std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ())
+    }
     /// Leaves a line in its log.
     fn audit(&self, _line: Audited) {}
     /// What this user may do, if there is one.

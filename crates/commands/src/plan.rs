@@ -111,6 +111,12 @@ impl Plan {
         self.seed.unwrap_or_else(draw_seed)
     }
 
+    /// Gives a seed to each step from `first` on that could begin a hash table.
+    #[inline]
+    pub fn seed_tables(&mut self, first: usize, mut seed: impl FnMut() -> Option<u64>) {
+        self.transaction.steps[first..].iter_mut().for_each(|step| step.op.offer_seed(&mut seed));
+    }
+
     pub fn steps(&self) -> &[Step] {
         &self.transaction.steps
     }
@@ -178,7 +184,7 @@ impl Plan {
     }
 }
 
-pub(crate) fn draw_seed() -> u64 {
+fn draw_seed() -> u64 {
     RandomState::new().hash_one(())
 }
 

@@ -11,11 +11,11 @@
 use skein_data::script::{Eval, Recorder};
 use skein_data::{Acl, Blob, Database, Level, Op, Output, Step, ValueType};
 
-use crate::Args;
 use crate::error::Error;
 use crate::plan::{Plan, name};
 use crate::reply::Shape;
 use crate::restriction::check_steps;
+use crate::{Args, NodeInfo};
 
 /// Checks a procedure's arguments. The arity has been checked.
 pub(crate) type ProcedureParser = for<'a> fn(Args<'a>) -> Result<Procedure<'a>, Error>;
@@ -41,7 +41,7 @@ impl<'a> Procedure<'a> {
 pub(crate) fn plan(
     plan: &mut Plan,
     (command, writes): (&'static str, bool),
-    level: Level,
+    node: &dyn NodeInfo,
     parse: ProcedureParser,
     args: Args,
 ) -> Result<Shape, Error> {
@@ -50,8 +50,11 @@ pub(crate) fn plan(
         return Ok(shape);
     }
     let eval = Eval::procedure(command, args.iter().map(|word| Blob::new(word)).collect(), writes);
-    plan.push_key(plan.database().key(Blob::default()), Op::Eval(Box::new(Eval { level, ..eval })))
-        .map(|()| shape)
+    plan.push_key(
+        plan.database().key(Blob::default()),
+        Op::Eval(Box::new(Eval { level: node.level(), seed: node.draw_secret(), ..eval })),
+    )
+    .map(|()| shape)
 }
 
 /// A procedure's access to the data.
@@ -65,6 +68,8 @@ pub(crate) struct Access<'r, 'a> {
     pub level: Level,
     /// `None` unless its user is restricted.
     pub acl: Option<&'r Acl>,
+    /// See [`Eval::table_seed`].
+    pub table_seed: Option<u64>,
 }
 
 impl<'a> Access<'_, 'a> {
@@ -106,7 +111,8 @@ impl<'a> Access<'_, 'a> {
         self.recorder.size_hint(&self.database.key(key))
     }
 
-    fn step(&self, key: &[u8], op: Op) -> Result<Step, Error> {
+    fn step(&self, key: &[u8], mut op: Op) -> Result<Step, Error> {
+        op.offer_seed(|| self.table_seed);
         let step = Step { position: self.position, key: self.database.key(name(key)?), op };
         self.acl.map_or(Ok(()), |acl| check_steps(acl, std::slice::from_ref(&step)))?;
         let fits = self.recorder.has_room(std::slice::from_ref(&step));

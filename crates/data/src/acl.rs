@@ -46,6 +46,11 @@ impl Acl {
         self.allows_all(false) && self.databases.iter().eq(Database::all())
     }
 
+    pub(crate) fn size_bytes(&self) -> usize {
+        let patterns = [&self.keys, &self.read_keys, &self.channels].into_iter().flat_map(Patterns::iter);
+        patterns.map(|pattern| pattern.len()).sum()
+    }
+
     /// Whether a feed or an export may have this row of a store. Neither shows tokens.
     pub fn shows_row(&self, row: &Key) -> bool {
         match row.owning_key() {

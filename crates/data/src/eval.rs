@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::layout::TableSeed;
 use crate::{Blob, Level, Permissions, Rights};
 
 /// A call of a script. It stands among a client's steps until it has been run, and is never logged.
@@ -15,7 +16,7 @@ pub struct Eval {
     pub words: Vec<Blob>,
     /// How many of the words are keys.
     pub keys: usize,
-    /// Seeds its random numbers and picks. It is drawn once for the request, so every run on every node draws the same.
+    /// A secret that seeds its random numbers, picks and tables. It is drawn once for the request, so every run on every node draws the same.
     pub seed: u64,
     /// What its user may do.
     pub rights: Permissions,
@@ -50,6 +51,16 @@ impl Eval {
         }
     }
 
+    /// The seed of the hash tables that it begins.
+    pub fn table_seed(&self) -> Option<u64> {
+        (self.level >= Level::FIXES).then(|| TableSeed::from(self.seed).hash(b"tables"))
+    }
+
+    /// The seed of its random numbers and picks. A client can work that out from those, and must not get the other from it.
+    pub fn public_seed(&self) -> u64 {
+        if self.level >= Level::FIXES { TableSeed::from(self.seed).hash(b"picks") } else { self.seed }
+    }
+
     /// Whether it may have as many steps as a shard can afford, and not just as many as a block.
     pub fn is_bound_by_cost(&self) -> bool {
         !self.is_procedure && !self.is_merged
@@ -61,10 +72,8 @@ impl Eval {
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
-        let patterns = self.rights.acl.iter().flat_map(|acl| [&acl.keys, &acl.read_keys, &acl.channels]);
-        let pattern_bytes = patterns.flat_map(|patterns| patterns.iter()).map(|it| it.len()).sum::<usize>();
         self.words.iter().chain(&self.source).map(|word| word.len()).sum::<usize>()
-            + pattern_bytes
+            + self.rights.acl.as_ref().map_or(0, |acl| acl.size_bytes())
             + size_of_val(&self.words[..])
     }
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::collection::{SeededFieldOp, SeededOp};
 use crate::eval::Eval;
 use crate::expected::Expected;
 use crate::{
@@ -46,7 +47,7 @@ pub enum Op {
     /// Reads or changes the key's deadline.
     Expiry(Box<ExpiryOp>),
     /// Reads or changes a hash, a set, a sorted set, a list or a stream.
-    Collection(Box<CollectionOp>),
+    Collection(SeededOp),
     /// Ends a `FLUSHALL`: removes the keys of database 0, once the steps before it have removed those of any others. Its own key is
     /// [`Key::all`](crate::Key::all), and it goes to every shard. No output.
     Flush,
@@ -90,7 +91,7 @@ pub enum Op {
     Name(Blob),
     /// As [`Expiry`](Self::Expiry), for the hash's field with this name. It needs level 4. Both `Limit` and `Persist` output -2 if there is no such
     /// field. `Limit` outputs 2 if it has deleted the field, and `Persist` -1 if there was no deadline.
-    FieldExpiry(Box<(Blob, ExpiryOp)>),
+    FieldExpiry(SeededFieldOp),
 }
 
 impl Op {
@@ -214,7 +215,7 @@ impl ExpiryOp {
 
     /// The same operation on a hash's field.
     pub fn on_field(self, name: Blob) -> Op {
-        Op::FieldExpiry(Box::new((name, self)))
+        Op::FieldExpiry((name, self).into())
     }
 }
 
@@ -240,7 +241,7 @@ macro_rules! from_collection_op {
     ($($source:ty => $variant:ident),*) => {$(
         impl From<$source> for Op {
             fn from(op: $source) -> Self {
-                Self::Collection(Box::new(CollectionOp::$variant(op)))
+                Self::Collection(CollectionOp::$variant(op).into())
             }
         }
     )*};
@@ -289,13 +290,15 @@ pub enum Listing {
         /// What a walk has found after it, in order.
         names: Vec<Blob>,
     },
+    /// Has the part's checks pass over the keys that a user with this list may not read. It needs level 5. No output.
+    Within(std::sync::Arc<crate::Acl>),
 }
 
 impl Listing {
     /// The fields of either check.
     pub fn checked(&self) -> Option<(&Blob, &u64, &[Blob])> {
         match self {
-            Self::Watch(_) => None,
+            Self::Watch(_) | Self::Within(_) => None,
             Self::Check { pattern, since, names } | Self::CheckBoth { pattern, since, names } => {
                 Some((pattern, since, names))
             }
@@ -305,6 +308,7 @@ impl Listing {
     fn payload_bytes(&self) -> usize {
         match self {
             Self::Watch(pattern) => pattern.len(),
+            Self::Within(acl) => acl.size_bytes(),
             Self::Check { pattern, names, .. } | Self::CheckBoth { pattern, names, .. } => {
                 names.iter().chain([pattern]).map(|it| it.len()).sum()
             }

@@ -17,11 +17,8 @@ impl Value {
         match self {
             Self::Collection(collection) => {
                 let Collection { value_type, table, root, slots } = &**collection;
-                let Table { fields, bytes, bytes_in_pages, pages, pages_by_size, inline } = table;
-                encode(
-                    &(COLLECTION, value_type, fields, bytes, bytes_in_pages, pages, pages_by_size),
-                    buffer,
-                );
+                let Table { fields, bytes, bytes_in_pages, pages, spread, inline } = table;
+                encode(&(COLLECTION, value_type, fields, bytes, bytes_in_pages, pages, spread), buffer);
                 inline.encode(buffer);
                 root.encode(buffer);
                 encode(slots, buffer);
@@ -54,15 +51,9 @@ impl Value {
 
 impl Collection {
     fn decode(input: &mut Input) -> Option<Self> {
-        let (value_type, fields, bytes, bytes_in_pages, pages, pages_by_size) = input.value()?;
-        let table = Table {
-            fields,
-            bytes,
-            bytes_in_pages,
-            pages,
-            pages_by_size,
-            inline: Page::decode(input)?.into(),
-        };
+        let (value_type, fields, bytes, bytes_in_pages, pages, spread) = input.value()?;
+        let table =
+            Table { fields, bytes, bytes_in_pages, pages, spread, inline: Page::decode(input)?.into() };
         Some(Self { value_type, table, root: Node::decode(input)?.into(), slots: input.value()? })
     }
 }
@@ -72,7 +63,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::layout::{Child, Entry, Field, Item, NodeEntry, Slots, Text};
+    use crate::layout::{Child, Entry, Field, Item, NodeEntry, Slots, Spread, Text};
     use crate::{Score, ValueType};
 
     fn blob() -> impl Strategy<Value = Blob> {
@@ -118,6 +109,7 @@ mod tests {
                 (any::<prop::sample::Index>(), 0..3_usize, prop::option::weighted(0.9, entry()), prop::collection::vec(node_entry(), 0..4)),
                 1..30,
             ),
+            seed in prop::option::of(prop_oneof![Just(0), any::<u64>()]),
         ) {
             let (mut page, mut fields, mut node, mut items) = (Page::default(), Vec::new(), Node::new(200, []), Vec::new());
             for (at, count, field, new_items) in splices {
@@ -130,7 +122,7 @@ mod tests {
                 assert_is_as_postcard(&Value::Page(page.clone().into()), &(PAGE, &fields));
                 assert_is_as_postcard(&Value::Node(node.clone().into()), &(NODE, 200_u8, &items));
             }
-            let table = Table { fields: 1, bytes: 2, bytes_in_pages: 3, pages: 4, pages_by_size: vec![5, 6], inline: page.into() };
+            let table = Table { fields: 1, bytes: 2, bytes_in_pages: 3, pages: 4, spread: Spread { pages_by_size: vec![5, 6], seed: seed.map(Into::into) }, inline: page.into() };
             let slots = Slots { total: 7, free: 8, first_free: Some(9) };
             let header = Collection { value_type: ValueType::SortedSet, table, root: node.into(), slots };
             for value in [Value::Collection(header.into()), Value::String("text".into()), Value::FreeSlot(Some(1))] {

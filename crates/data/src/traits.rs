@@ -136,6 +136,7 @@ impl Traits {
             ExpiryOp::Persist => Self { replaces_lifetime: true, ..keeps_value },
             ExpiryOp::Expire(_) => Self { moves_value: false, ..keeps_value },
             ExpiryOp::PinnedUnixTime(_) => keeps_value,
+            ExpiryOp::Seeded(_, op) => Self::of_deadline(op),
         }
     }
 

@@ -150,7 +150,7 @@ impl Step {
             ExpiryOp::Ttl => Some(Precision::Seconds),
             ExpiryOp::Expire(_) | ExpiryOp::Limit(..) => Some(Precision::Bound),
             ExpiryOp::Set { deadline, .. } => deadline.map(|_| Precision::Bound),
-            ExpiryOp::Left | ExpiryOp::Persist => None,
+            ExpiryOp::Left | ExpiryOp::Persist | ExpiryOp::Seeded(..) => None,
             ExpiryOp::UnixTime | ExpiryOp::ExpireTime | ExpiryOp::PinnedUnixTime(_) => None,
         }
     }

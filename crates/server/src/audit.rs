@@ -5,7 +5,7 @@ use skein_commands::{Audited, Deed};
 
 use crate::clock;
 
-/// Anybody who reaches a port can cause refusals. So only this many get a line each second, and the next line counts the others.
+/// Anybody who reaches a port can cause refusals. So only this many of those without a login get a line each second, and the next line counts the others.
 const REFUSALS_PER_S: u64 = 20;
 
 static REFUSALS: Mutex<Budget> = Mutex::new(Budget { second: 0, lines: 0, omitted: 0 });
@@ -27,6 +27,7 @@ impl Budget {
 
 /// Text from the client is quoted, so that it cannot pass for another line.
 pub(crate) fn log(Audited { deed, user, address, request }: Audited) {
+    let is_of_user = deed == Deed::Denied && user.is_some();
     let (user, address) = (user.unwrap_or("(unknown)"), address.map(tracing::field::display));
     let what = match deed {
         Deed::Command => {
@@ -35,7 +36,8 @@ pub(crate) fn log(Audited { deed, user, address, request }: Audited) {
         Deed::Denied => "denied an admin command",
         Deed::FailedLogin => "failed login",
     };
-    let Some(omitted) = REFUSALS.lock().take(clock::monotonic_us() / 1_000_000) else { return };
+    let omitted = if is_of_user { Some(0) } else { REFUSALS.lock().take(clock::monotonic_us() / 1_000_000) };
+    let Some(omitted) = omitted else { return };
     let omitted_before = Some(omitted).filter(|&count| count > 0);
     tracing::warn!(target: "skein::audit", user, address, request, omitted_before, "{what}");
 }

@@ -190,7 +190,7 @@ fn all_variants() -> serde_reflection::Result<BTreeSet<String>> {
         ($($name:ident)*) => { $(tracer.trace_simple_type::<data::$name>()?;)* };
     }
     trace!(Condition Deadline End Boundary Span OnOverflow KeySource Contents);
-    trace!(HashOp SetOp SortedSetOp ListOp CollectionOp StringOp ExpiryOp TokenUse);
+    trace!(HashOp SetOp SortedSetOp ListOp SeededOp StringOp ExpiryOp TokenUse);
     trace!(Inspect);
     tracer.trace_simple_type::<data::script::Expected>()?;
     tracer.trace_simple_type::<Op>()?;

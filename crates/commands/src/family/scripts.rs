@@ -7,7 +7,7 @@ use skein_lua::{Budget, Failure};
 use super::{Context, Subcommands};
 use crate::error::Error;
 use crate::limits::{MAX_SCRIPT_BYTES, STEPS_PER_US};
-use crate::plan::{Plan, draw_seed, integer, is};
+use crate::plan::{Plan, integer, is};
 use crate::reply::Shape;
 use crate::{Args, NodeInfo};
 
@@ -57,7 +57,7 @@ impl Call {
             source,
             words,
             keys,
-            seed: draw_seed(),
+            seed: node.draw_secret(),
             rights: role.into(),
             is_read_only,
             is_merged: false,

@@ -1,5 +1,7 @@
 //! `redis.call`: a script's commands go through the same table and the same planners as a client's.
 
+use std::collections::BTreeSet;
+
 use skein_data::script::{Eval, Recorder};
 use skein_data::{Blob, Database, Op, Output, ShardId, Step};
 use skein_lua::{Host, Stop};
@@ -8,6 +10,7 @@ use super::counts::Counts;
 use super::listings::Patterns;
 use super::position::call_position;
 use crate::Args;
+use crate::audit::AdminCommand;
 use crate::error::{Error, quote};
 use crate::family::channels::{plan_pubsub, publish};
 use crate::family::connection;
@@ -35,6 +38,8 @@ pub(super) struct Calls<'r, 'a> {
     clock: &'r mut OneClock<'a>,
     unix_us: u64,
     count: u32,
+    /// See [`Eval::public_seed`].
+    pub public_seed: u64,
     /// The script drops the reply to the current call.
     is_statement: bool,
     /// The current call's place in the script.
@@ -51,6 +56,8 @@ pub(super) struct Calls<'r, 'a> {
     pub lacks_level: bool,
     /// A `KEYS` needed the share of a shard that is leaving.
     pub lacks_share: bool,
+    /// The admin commands that it has called, and may not.
+    pub denied: BTreeSet<AdminCommand>,
     /// The error that has stopped the script.
     pub fatal: Option<Error>,
 }
@@ -65,9 +72,8 @@ impl Host for Calls<'_, '_> {
         self.lacks_level |= self.plan.omits_databases || matches!(result, Err(Error::LevelNotActive { .. }));
         if let [name, args @ ..] = words
             && result.is_err()
-            && is(name, "select")
         {
-            self.selection.on_failed(args);
+            self.on_failed(name, args);
         }
         match result {
             Ok(()) if self.is_statement => {}
@@ -124,6 +130,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             clock,
             unix_us,
             count: 0,
+            public_seed: eval.public_seed(),
             is_statement: false,
             site: 0,
             selection: Selection::default(),
@@ -135,6 +142,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             patterns,
             lacks_level: false,
             lacks_share: false,
+            denied: BTreeSet::new(),
             fatal: None,
         }
     }
@@ -142,6 +150,15 @@ impl<'r, 'a> Calls<'r, 'a> {
     /// That of the current call.
     fn position(&self) -> u32 {
         call_position(self.position, self.count, self.eval.is_bound_by_cost())
+    }
+
+    fn on_failed(&mut self, name: &[u8], args: Args) {
+        if is(name, "select") {
+            self.selection.on_failed(args);
+        }
+        let (rights, database) = (&self.eval.rights, Some(self.selection.database()));
+        let admin = table::find(name).and_then(|command| AdminCommand::of(command, args));
+        self.denied.extend(admin.filter(|it| !it.is_allowed(rights.role, rights.acl.as_deref(), database)));
     }
 
     fn dispatch(&mut self, words: Args, out: &mut Writer) -> Result<(), Error> {
@@ -171,6 +188,7 @@ impl<'r, 'a> Calls<'r, 'a> {
                     position,
                     level: self.eval.level,
                     acl: self.eval.rights.acl.as_deref(),
+                    table_seed: self.eval.table_seed(),
                 };
                 shape.write(&[(position, body(&mut data)?)], out);
             }
@@ -178,24 +196,7 @@ impl<'r, 'a> Calls<'r, 'a> {
             (_, _, "keys") if self.eval.is_merged => {
                 return Err(Error::TransactionTooLarge);
             }
-            (_, _, "keys") => {
-                let (position, database) = (self.position(), self.selection.database());
-                let acl = self.eval.rights.acl.as_deref();
-                acl.map_or(Ok(()), |acl| check_database(acl, database))?;
-                let mut names =
-                    self.patterns.keys(database.key(pattern(args[0])?), position, self.recorder)?;
-                names.retain(|name| acl.is_none_or(|acl| acl.allows(name, false)));
-                let declared = &self.eval.words[..self.eval.keys];
-                let names = shown_to_script(
-                    names,
-                    declared,
-                    self.visible_shard.filter(|_| database.is_zero()),
-                    self.recorder.source().slots(),
-                );
-                self.lacks_share |= names.is_none();
-                let names = names.ok_or(Error::ShardLeaves)?;
-                names.iter().fold(out.array(names.len()), |out, name| out.bulk(name));
-            }
+            (_, _, "keys") => self.keys(args, out)?,
             (_, _, "pubsub") if self.eval.level >= skein_data::Level::DATABASES => {
                 self.plan.start_call();
                 let (shape, source) = (plan_pubsub(&mut self.plan, args)?, self.recorder.source());
@@ -215,6 +216,25 @@ impl<'r, 'a> Calls<'r, 'a> {
             }
             _ => return Err(Error::Invalid("This Redis command is not allowed from script")),
         }
+        Ok(())
+    }
+
+    fn keys(&mut self, args: Args, out: &mut Writer) -> Result<(), Error> {
+        let (position, database) = (self.position(), self.selection.database());
+        let acl = self.eval.rights.acl.as_deref();
+        acl.map_or(Ok(()), |acl| check_database(acl, database))?;
+        let names =
+            self.patterns.keys(database.key(pattern(args[0])?), (self.eval, position), self.recorder)?;
+        let declared = &self.eval.words[..self.eval.keys];
+        let names = shown_to_script(
+            names,
+            declared,
+            self.visible_shard.filter(|_| database.is_zero()),
+            self.recorder.source().slots(),
+        );
+        self.lacks_share |= names.is_none();
+        let names = names.ok_or(Error::ShardLeaves)?;
+        names.iter().fold(out.array(names.len()), |out, name| out.bulk(name));
         Ok(())
     }
 
@@ -253,9 +273,10 @@ impl<'r, 'a> Calls<'r, 'a> {
         plan.level = self.eval.level;
         // Steps of the golden ratio keep the seeds of a script's calls far apart.
         plan.seed =
-            Some(self.eval.seed.wrapping_add(u64::from(self.count).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+            Some(self.public_seed.wrapping_add(u64::from(self.count).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
         outputs.clear();
         let shape = plan.in_database(database, |plan| planner(plan, args))?;
+        plan.seed_tables(0, || self.eval.table_seed());
         self.eval.rights.acl.as_ref().map_or(Ok(()), |acl| check_steps(acl, plan.steps()))?;
         // Its client's node may never see the run that counts, so the name must go to the shard.
         if let Shape::NamedRequirement(name) = &shape {

@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use skein_data::limits::MAX_TRANSACTION_BYTES;
-use skein_data::script::{Listing, Recorder};
+use skein_data::script::{Eval, Listing, Recorder};
 use skein_data::{
-    Answer, Blob, Glob, Key, Op, Output, SLOTS, Step, Transaction, Walk, WalkResult, cursor_at,
+    Acl, Answer, Blob, Glob, Key, Level, Op, Output, SLOTS, Step, Transaction, Walk, WalkResult, cursor_at,
 };
 
 use crate::error::Error;
@@ -114,8 +114,8 @@ impl Listings {
         Some(walk.clone().map(confirming).map_or_else(watches, Walk::request))
     }
 
-    /// Takes the answer to any attempt, and returns whether that was a part of a search.
-    pub fn on_answer(&mut self, answer: &Answer) -> bool {
+    /// Takes the answer to any attempt, and returns whether that was a part of a search. That finds only what the user of `program` may read.
+    pub fn on_answer(&mut self, answer: &Answer, program: &Transaction) -> bool {
         match (answer, self.search.take()) {
             (Answer::Committed(outputs), Some(Search { mut patterns, walk })) => {
                 let walk = match (outputs.first(), walk) {
@@ -124,7 +124,11 @@ impl Listings {
                         if page.next < walk.end && page.next < walk.cursor + SHORT_PAGE {
                             self.put_off_guesses(&mut patterns);
                         }
-                        self.on_page(&patterns, page)
+                        self.on_page(
+                            &patterns,
+                            page,
+                            program.scripts().find_map(|it| it.rights.acl.as_deref()),
+                        )
                     }
                     _ => unreachable!("a search has only watches and pages"),
                 };
@@ -159,8 +163,9 @@ impl Listings {
     }
 
     /// Returns the rest of the walk.
-    fn on_page(&mut self, patterns: &[Key], page: &WalkResult) -> Option<Walk> {
-        let sorted = BTreeSet::from_iter(page.keys.iter().map(|(name, _)| &name[..]));
+    fn on_page(&mut self, patterns: &[Key], page: &WalkResult, acl: Option<&Acl>) -> Option<Walk> {
+        let names = page.keys.iter().map(|(name, _)| &name[..]);
+        let sorted = BTreeSet::from_iter(names.filter(|name| acl.is_none_or(|acl| acl.allows(name, false))));
         for pattern in patterns {
             let (glob, prefix) = (Glob::new(&pattern.name), Glob::prefix(&pattern.name));
             let candidates = sorted.range(prefix..).take_while(|name| name.starts_with(prefix));
@@ -198,7 +203,12 @@ impl Patterns {
     }
 
     /// Runs a call of `KEYS`.
-    pub fn keys(&mut self, pattern: Key, position: u32, recorder: &mut Recorder) -> Result<Vec<Blob>, Error> {
+    pub fn keys(
+        &mut self,
+        pattern: Key,
+        (eval, position): (&Eval, u32),
+        recorder: &mut Recorder,
+    ) -> Result<Vec<Blob>, Error> {
         let glob = Glob::new(&pattern.name);
         let mut work_bytes = size_of::<Glob>() / 16 + recorder.steps();
         let written = recorder.written_names(pattern.database).inspect(|name| work_bytes += name.len());
@@ -217,14 +227,16 @@ impl Patterns {
         }
         self.lacking_at = self.lacking_at.or(check.is_none().then(|| recorder.steps()));
         recorder.charge(work_bytes as u64)?;
-        let check =
-            check.filter(|_| self.checked.insert(pattern.clone())).map(|it| step(position, &pattern, it));
+        let acl = eval.rights.acl.clone().filter(|acl| eval.level >= Level::FIXES && !acl.allows_all(false));
+        let check = check.filter(|_| self.checked.insert(pattern.clone()));
+        let within = acl.filter(|_| check.is_some()).map(Listing::Within);
+        let check = check.into_iter().chain(within).map(|it| step(position, &pattern, it));
         let tests = candidates.into_iter().map(|name| Step {
             position,
             key: pattern.database.key(name),
             op: Op::Exists,
         });
-        for step in check.into_iter().chain(tests) {
+        for step in check.chain(tests) {
             let name = step.key.name.clone();
             if !recorder.has_room(std::slice::from_ref(&step)) {
                 return Err(Error::TransactionTooLarge);

@@ -96,7 +96,11 @@ pub(super) fn run_after(
 
 /// Whether a member's run rests on nothing but records, so that it needs no requests of its own.
 fn needs_only_records(run: &Run) -> bool {
-    run.patterns.is_empty() && run.counts.is_empty() && !run.lacks_level && !run.lacks_share
+    run.patterns.is_empty()
+        && run.counts.is_empty()
+        && !run.lacks_level
+        && !run.lacks_share
+        && run.denied.is_empty()
 }
 
 fn has_failed(member: &Transaction) -> bool {

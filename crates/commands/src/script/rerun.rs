@@ -32,8 +32,9 @@ pub fn rerun_by(
         (limits, members::ROOM_AT_LEADER, &mut |steps| one_clock.admits(steps)),
         &mut work,
     );
-    // Only the client's node can search for keys, or ask other shards.
-    let run = run.filter(|run| run.patterns.is_empty() && run.counts.lacking.is_empty());
+    // Only the client's node can search for keys, ask other shards, or audit a denial.
+    let run =
+        run.filter(|run| run.patterns.is_empty() && run.counts.lacking.is_empty() && run.denied.is_empty());
     // A batch that is cut short would lose members which have their locks.
     let run =
         run.filter(|run| !program.is_batch() || members::count(&run.steps) == members::count(&program.steps));

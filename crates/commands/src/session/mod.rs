@@ -304,7 +304,9 @@ impl Session {
             return Some(request);
         }
         loop {
-            match self.scripts.poll(node, budget_bytes) {
+            let need = self.scripts.poll(node, budget_bytes);
+            self.scripts.denied.drain(..).for_each(|call| self.interpreter.audit_denied_call(call, node));
+            match need {
                 Some((id, Need::Request(request))) => {
                     if let Request::Run(attempt) = &request {
                         self.interpreter.audit_script(&attempt.transaction, node);

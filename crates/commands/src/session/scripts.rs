@@ -9,6 +9,7 @@ use skein_data::{Answer, Level, Map, Op, ShardId, Transaction, Warm};
 use super::pace::Pace;
 use super::{Request, RequestId};
 use crate::NodeInfo;
+use crate::audit::AdminCommand;
 use crate::error::Error;
 use crate::limits::{AMPLE_BUDGET_BYTES, MAX_SCRIPT_STEPS, STEPS_PER_US};
 use crate::script::{Execution, Legacy, Next, ScriptHost, is_decline};
@@ -105,6 +106,8 @@ pub(super) struct Scripts {
     pub fetched_bytes: usize,
     /// The work of their runs that has yet to be charged to their user.
     pub spent_steps: u64,
+    /// The denied admin commands of their runs that have yet to be audited.
+    pub denied: Vec<AdminCommand>,
     /// Kept only if further scripts start at once.
     pub legacy: Legacy,
     /// A member of the last batch was declined.
@@ -194,6 +197,7 @@ impl Scripts {
             self.fetched_bytes += execution.fetched_bytes();
             *budget_bytes -= Eval::work_bytes(steps) as isize;
             self.spent_steps += steps;
+            self.denied.append(&mut execution.denied);
             let Some(next) = next else {
                 self.ready.push_front((id, execution, None));
                 *budget_bytes = (*budget_bytes).min(0);

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use skein_commands::Session;
+use skein_commands::{Request, Session};
+use skein_data::script::Listing;
+use skein_data::{Level, Op, Step};
 
 use crate::memory::Memory;
 use crate::turns::ask;
@@ -92,5 +94,36 @@ fn info_counts_only_the_databases_that_are_wholly_readable() {
     {
         let session = &mut log_in(memory, user);
         assert_eq!(ask(memory, session, "INFO keyspace").contains("db0:keys=3"), is_shown, "{user}");
+    }
+}
+
+#[test]
+fn no_hidden_key_counts_toward_a_scripts_limits() {
+    let memory = &mut Memory::default();
+    fill(memory, "w:", 0..12_000);
+    fill(memory, &"w".repeat(4_000), 0..2_500);
+    let shop = &mut log_in(memory, "read-write/s:*/s:*/*/0");
+    let script = "for i = 1, ARGV[1] + 0 do redis.call('SET', 's:{t}' .. i, '') end \
+        return redis.error_reply('FOUND ' .. #redis.call('KEYS', ARGV[2]))";
+    for (own, patterns) in [(0, ["none", "*"]), (9_990, ["none", "w:1?"]), (9_998, ["none", "w:1"])] {
+        let [plain, probing] =
+            patterns.map(|it| ask(memory, shop, &format!("EVAL \"{script}\" 0 {own} {it}")));
+        assert!(plain == probing && plain.contains("FOUND 0"), "{plain}; {probing}");
+    }
+}
+
+#[test]
+fn a_script_tells_leaders_which_keys_to_pass_over_once_they_can() {
+    for level in [Level::DATABASES, Level::FIXES] {
+        let memory = &mut Memory { level: Some(level), ..Memory::default() };
+        let (mut shop, mut has_told) = (log_in(memory, "read-write/s:*/s:*/*/0"), false);
+        crate::turns::send(&mut shop, "EVAL \"return redis.call('KEYS', '*')\" 0");
+        while let Some((id, request)) = shop.poll_request(memory) {
+            let tells =
+                |step: &Step| matches!(&step.op, Op::Listing(it) if matches!(**it, Listing::Within(_)));
+            has_told |= matches!(&request, Request::Run(it) if it.transaction.steps.iter().any(tells));
+            memory.answer(&mut shop, id, request);
+        }
+        assert_eq!((shop.output(), has_told), (&b"*0\r\n"[..], level == Level::FIXES));
     }
 }

@@ -20,6 +20,7 @@ mod outcomes;
 mod pipelines;
 mod resends;
 mod scripts;
+mod seeds;
 mod shares;
 mod stamps;
 mod transcripts;

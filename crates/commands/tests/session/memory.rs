@@ -52,6 +52,8 @@ pub struct Memory {
     pub password: Option<&'static [u8]>,
     /// What `INFO` is told of database 0.
     pub counted_keys: u64,
+    /// How many it has drawn. They are the same in every run.
+    pub secrets: Cell<u64>,
     /// The lines of its audit trail.
     pub audited: std::cell::RefCell<Vec<(skein_commands::Deed, String)>>,
 }
@@ -232,6 +234,11 @@ impl NodeInfo for Memory {
     fn figures(&self) -> skein_commands::Figures {
         let count = skein_commands::KeyCount { keys: self.counted_keys, ..Default::default() };
         skein_commands::Figures { keys: vec![(0, Database::ZERO, count)], ..Default::default() }
+    }
+
+    fn draw_secret(&self) -> u64 {
+        self.secrets.update(|drawn| drawn + 1);
+        self.secrets.get().wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
 
     fn user_loads(&self) -> Option<&UserLoads> {

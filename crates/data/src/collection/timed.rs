@@ -103,17 +103,21 @@ pub(super) fn on_hash<'a, T>(
 pub(crate) fn field_expiry_step(
     executor: &mut Executor,
     key: &Key,
-    name: &Blob,
-    op: &ExpiryOp,
+    on: &super::SeededFieldOp,
 ) -> Result<Output> {
-    let old = executor.get(key)?;
+    let ((name, op), old) = (&**on, executor.get(key)?);
+    let seed =
+        on.seed().filter(|_| old.is_none()).map(|seed| executor.seed_for(key, seed, false)).transpose()?;
     let step = |open: &mut OpenHash| match open.has_ended(name, !op.only_reads())? {
         true => Ok(-2),
         // That field keeps the hash alive.
         false if op.lifetime_ms().is_some() => open.expiry_step(name, op),
         false => open.expiry_step(name, op).and_then(|output| open.check_end().map(|()| output)),
     };
-    on_hash(executor, key, old.as_ref(), step).map(Output::Integer)
+    on_hash(executor, key, old.as_ref(), |open| {
+        seed.inspect(|&seed| open.hash.header.table.spread.seed = seed);
+        step(open).map(Output::Integer)
+    })
 }
 
 /// A field's deadline, as the steps so far have left it.

@@ -14,6 +14,7 @@ mod groups;
 mod node;
 mod packed;
 mod page;
+mod seed;
 mod stream;
 mod timed;
 
@@ -28,6 +29,7 @@ pub(crate) use self::node::{Child, Item, NodeEntry};
 pub(crate) use self::packed::{Input, Text};
 pub use self::page::Page;
 pub(crate) use self::page::{Entry, Field};
+pub(crate) use self::seed::{Spread, TableSeed};
 pub(crate) use self::stream::{Block, PackedEntry, Size, StreamState, Summary};
 pub use self::stream::{StreamCounters, StreamId};
 pub use self::timed::TimedHash;
@@ -65,8 +67,8 @@ pub(crate) struct Table {
     /// The same, without what is in overflow records.
     pub bytes_in_pages: u64,
     pub pages: u32,
-    /// At index `i`, the number of pages whose fields, rounded up to a power of two, are 2<sup>i</sup>. The last is not 0.
-    pub pages_by_size: Vec<u32>,
+    #[serde(rename = "pages_by_size")]
+    pub spread: Spread,
     /// All fields, if there are no pages.
     pub inline: Arc<Page>,
 }

@@ -13,6 +13,7 @@ mod msetnx;
 mod plain;
 mod recording;
 mod scratch;
+mod seeds;
 mod steps;
 mod streams;
 mod tokens;

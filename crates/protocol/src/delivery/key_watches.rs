@@ -16,7 +16,9 @@
 use std::collections::BTreeMap;
 
 use skein_data::script::Listing;
-use skein_data::{Blob, Database, Glob, Key, Ownership, Part, Space, Step, Timestamp, WalkResult, Write};
+use skein_data::{
+    Acl, Blob, Database, Glob, Key, Ownership, Part, Space, Step, Timestamp, WalkResult, Write,
+};
 
 use super::{Conflicts, LockId, Open, OpenTxns, Scheduler};
 use crate::TxnId;
@@ -180,13 +182,15 @@ impl KeyWatches {
     }
 
     /// Whether what has been delivered since a check's search began leaves it true.
-    fn vouches_for(&self, database: Database, listing: &Listing, cx: &Context) -> bool {
+    fn vouches_for(&self, database: Database, listing: &Listing, acl: Option<&Acl>, cx: &Context) -> bool {
         let Some((pattern, since, names)) = listing.checked() else { return true };
         let watch =
             self.all.get(&(database, Glob::prefix(pattern).len())).and_then(|watches| watches.get(pattern));
         let Some(watch) = watch.filter(|watch| watch.began <= *since) else { return false };
-        let may_have_come =
-            watch.written.iter().any(|(name, clock)| clock >= since && !is_among(names, name));
+        let may_have_come = watch
+            .written
+            .iter()
+            .any(|(name, clock)| clock >= since && !is_among(names, name) && is_shown(acl, name));
         let may_have_gone = || {
             let mut ended = watch.ends.iter().take_while(|((end_ms, _), _)| *end_ms <= time_ms(cx));
             ended.any(|((_, name), seen)| seen >= since && is_among(names, name))
@@ -261,11 +265,14 @@ impl KeyWatches {
             other != id && may_precede && !open.progress.is_ending()
         });
         let (rivals, mut spoilers) = (Undelivered::new(rivals.map(|(_, open)| open)), Vec::new());
+        let acl = part
+            .listings()
+            .find_map(|(_, it)| if let Listing::Within(acl) = it { Some(&**acl) } else { None });
         let holds = part.listings().all(|(key, listing)| {
-            spoilers.extend(rivals.spoilers(key.database, listing));
+            spoilers.extend(rivals.spoilers(key.database, listing, acl));
             let misses_shards =
                 key.space == Space::All && ownership.has_shards_beyond(&proposed.destinations);
-            spoilers.is_empty() && !misses_shards && self.vouches_for(key.database, listing, cx)
+            spoilers.is_empty() && !misses_shards && self.vouches_for(key.database, listing, acl, cx)
         });
         spoilers.into_iter().for_each(|lock| conflicts.note_spoiled_list(lock));
         if let Some(place) = place.filter(|_| holds) {
@@ -301,14 +308,15 @@ impl<'a> Undelivered<'a> {
     }
 
     /// For each way in which they may make a check false, the lock of one that does so.
-    fn spoilers(&self, database: Database, listing: &Listing) -> Vec<LockId> {
+    fn spoilers(&self, database: Database, listing: &Listing, acl: Option<&Acl>) -> Vec<LockId> {
         let Some((pattern, _, names)) = listing.checked() else { return Vec::new() };
         let (glob, prefix) = (Glob::new(pattern), Glob::prefix(pattern));
         let created = self
             .created
             .range((database, prefix)..)
             .take_while(|((it, name), _)| *it == database && name.starts_with(prefix));
-        let unlisted = created.filter(|((_, name), _)| glob.matches(name) && !is_among(names, name));
+        let unlisted = created
+            .filter(|((_, name), _)| glob.matches(name) && !is_among(names, name) && is_shown(acl, name));
         let mut locks = Vec::from_iter(unlisted.map(|(_, lock)| *lock));
         if matches!(listing, Listing::CheckBoth { .. }) {
             locks.extend(
@@ -324,6 +332,10 @@ impl<'a> Undelivered<'a> {
 
 fn data_writes(part: &Part) -> impl Iterator<Item = &Step> {
     part.steps.iter().filter(|step| step.op.writes() && step.key.space == Space::Data)
+}
+
+fn is_shown(acl: Option<&Acl>, name: &[u8]) -> bool {
+    acl.is_none_or(|acl| acl.allows(name, false))
 }
 
 fn is_among(sorted: &[Blob], name: &[u8]) -> bool {

@@ -128,6 +128,9 @@ struct Model<'a> {
     apart_from: u32,
     /// What the keys that the script may write begin with, if its user is restricted.
     prefixes: Option<Vec<Blob>>,
+    /// That of the script which is running.
+    table_seed: Option<u64>,
+    flushed: BTreeSet<Database>,
 }
 
 impl<'a> Model<'a> {
@@ -143,6 +146,8 @@ impl<'a> Model<'a> {
             pttl_slots: BTreeSet::new(),
             apart_from: 0,
             prefixes: None,
+            table_seed: None,
+            flushed: BTreeSet::new(),
         }
     }
 
@@ -160,7 +165,10 @@ impl<'a> Model<'a> {
                 }
                 Op::Eval(eval) => {
                     let error = |text| raised = Some(failure(*position, Cause::Error(text)));
-                    self.evaluate(eval).map_err(error).ok()
+                    self.table_seed = eval.table_seed();
+                    let output = self.evaluate(eval);
+                    self.table_seed = None;
+                    output.map_err(error).ok()
                 }
                 _ => self.step_or_reject(key, op),
             };
@@ -197,7 +205,7 @@ impl<'a> Model<'a> {
         }
         let prefix = |pattern: &Blob| Blob::new(&pattern[..pattern.len() - 1]);
         self.prefixes = eval.rights.acl.as_ref().map(|acl| acl.keys.iter().map(prefix).collect());
-        let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: eval.seed };
+        let invocation = Invocation { sha1: &eval.sha1, source, keys, args, random_seed: eval.public_seed() };
         let (mut budget, mut reply) = (
             Budget { steps: 10_000_000, memory_bytes: MAX_SCRIPT_MEMORY_BYTES, is_hurried: false },
             Vec::new(),
@@ -221,7 +229,12 @@ impl<'a> Model<'a> {
 
     /// Runs one operation as a transaction of its own.
     fn step(&mut self, key: &Key, op: &Op) -> Result<Option<Output>, Rejection> {
-        let steps = vec![Step { position: self.position, key: key.clone(), op: op.clone() }];
+        let mut steps = vec![Step { position: self.position, key: key.clone(), op: op.clone() }];
+        // A table that replaces another within the request keeps its seed.
+        self.flushed.extend(op.flushes().then_some(key.database));
+        let former = self.before.get(key).filter(|_| !self.flushed.contains(&key.database));
+        let offered = self.table_seed.or(op.table_seed());
+        steps[0].op.offer_seed(|| offered.and(former.and_then(Record::table_seed).unwrap_or(offered)));
         let looks_back = matches!(op, Op::Guard(_) | Op::Version);
         let view = if looks_back { self.before } else { &self.state };
         let part = Part::from(Transaction { steps, token: None });

@@ -2,13 +2,14 @@
 
 use skein_data::script::Eval;
 use skein_data::{
-    AddIf, Blob, Condition, Deadline, End, ExpireIf, ExpiryOp, HashOp, Keep, Key, ListOp, NewId, Op,
-    RangeQuery, Sample, Score, Search, SetOp, SortedSetOp, Span, StreamId, StreamOp, Trim,
+    AddIf, Blob, Condition, Deadline, End, ExpireIf, ExpiryOp, HashOp, Keep, Key, Level, ListOp, NewId, Op,
+    RangeQuery, Sample, Score, Search, SetOp, SortedSetOp, Span, StreamId, StreamOp, Transaction, Trim,
 };
 
 use super::scripts;
 use crate::check::stream_ids::FUTURE_MS;
 use crate::rng::Rng;
+use crate::world::World;
 
 /// Each takes a list and a sorted set of one shard, those of another, and the other's two streams. `ARGV` is an element and a score.
 const SCRIPTS: &[&str] = &[
@@ -61,6 +62,16 @@ fn append(id: NewId, creates: bool, rng: &mut Rng) -> Op {
         trim: rng.percent(25).then_some(trim),
     }
     .into()
+}
+
+/// Gives a request seeds for its tables, at level 5. Some come from a node that has yet to activate that.
+pub(super) fn with_seeds(mut request: Transaction, world: &World) -> Transaction {
+    let number = world.checkers.history.calls.len() as u64;
+    let has_seeds = world.settings.level >= Level::FIXES && !number.is_multiple_of(5);
+    for step in &mut request.steps {
+        step.op.offer_seed(|| has_seeds.then_some(number));
+    }
+    request
 }
 
 impl Collections {

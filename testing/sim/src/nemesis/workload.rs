@@ -269,7 +269,7 @@ impl Workload {
             }
             _ => self.plain_steps(kind, home, world, rng),
         };
-        let mut request = transaction(steps);
+        let mut request = super::collections::with_seeds(transaction(steps), world);
         let reads = matches!(kind, Kind::Read | Kind::ReadSeveral | Kind::ReadScript | Kind::ReadElements);
         // The checker can allow for the model's other time only where it has the steps, which an `OUTCOME` lacks.
         let may_have_token = !reads && !matches!(kind, Kind::ReadLeft | Kind::WriteAndReadLeft);

@@ -235,6 +235,10 @@ impl NodeInfo for Node {
         self.level
     }
 
+    fn draw_secret(&self) -> u64 {
+        self.now.monotonic_us
+    }
+
     fn id(&self) -> &str {
         &self.id
     }

@@ -169,6 +169,23 @@ fn a_write_that_cannot_create_its_key_spoils_no_list() {
 }
 
 #[test]
+fn a_write_to_a_hidden_key_spoils_no_list() {
+    for (readable, holds) in [("hides all", true), ("*", false)] {
+        let mut cluster = UncheckedCluster::new(settings(2));
+        let acl = skein_data::Acl { keys: vec![readable.into()].into(), ..skein_data::Acl::everything() };
+        let steps =
+            [watch(&mut cluster, &Key::all()), (Key::all(), Op::Listing(Listing::Within(acl.into()).into()))];
+        let writes = [0, 1].map(|shard| (key_on(shard), Op::Set("a".into())));
+        commit(&mut cluster, writes[0].clone());
+        for queued in 0..12 {
+            (0..queued).for_each(|_| _ = submit(&mut cluster, (1, "c"), &writes));
+            let ticket = submit(&mut cluster, (1, "b"), &steps);
+            assert_eq!(cluster.answer(ticket, 1_000) == Some(Answer::Committed(Vec::new())), holds);
+        }
+    }
+}
+
+#[test]
 fn a_walk_over_a_long_name_with_a_lifetime_spoils_no_list() {
     let mut cluster = UncheckedCluster::new(settings(2));
     commit(&mut cluster, (Key::data("n".repeat(900)), set_for(50_000)));

@@ -58,3 +58,15 @@ fn admin_commands_and_failed_logins_are_logged_with_user_and_address() {
     let log = cluster.log("s0b");
     assert!(!["-secret", admin.password(), "seat", "\nb"].iter().any(|it| log.contains(it)), "{log}");
 }
+
+#[test]
+fn no_flood_keeps_a_users_denied_command_out_of_the_log() {
+    let cluster = locked(1);
+    let (app, mut client) =
+        (user(&cluster, "app"), Connection::over(encrypted(&cluster, &cluster.node("s0b").client)));
+    client.call(&format!("AUTH {} {}", app.user(), app.password())).unwrap();
+    for number in 0..200 {
+        client.call(&format!("CLIENT KILL ID {number}")).unwrap();
+    }
+    eventually("a line for each", || cluster.log("s0b").matches("denied an admin command").count() == 200);
+}
