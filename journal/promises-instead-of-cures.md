@@ -1,6 +1,6 @@
 # Two promises in place of two partial cures
 
-Status: current.
+Status: current for TTLs. The wait for a stream's readers [has come back](bugs/blocked-xread-misses-a-trimmed-entry.md).
 
 Two known bugs had each been fixed several times, and both were still open. Each fix covered more cases, cost the ordinary path something, and could not cover a failover. We asked what a user can rely on in Redis, and promised that.
 

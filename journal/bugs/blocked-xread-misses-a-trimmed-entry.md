@@ -1,6 +1,7 @@
 # A blocked `XREAD` misses an entry that is trimmed at once
 
-Status: closed as [a documented difference](../promises-instead-of-cures.md). A reader of one stream is still answered from the past. The wait for other readers was part of 0.3.0, and has been removed.
+Status: open, and partly fixed. 0.4.0 had [removed](../promises-instead-of-cures.md) the wait for groups and for readers of several streams. A model testing clients then saw a blocked `XREADGROUP` miss the first of two pipelined `XADD … MAXLEN 1`, so the wait is back.
+It now also takes at most a quarter of the time that its write has left.
 
 ## How it showed
 
@@ -54,4 +55,4 @@ On real processes and an overloaded machine, three kinds of reader got 106 of 10
 
 ## Tests
 
-`testing/sim/tests/sim/missed_entries.rs`, with the mutants of `missed_entries.toml`. In each case that is left, the reader must get the next entry.
+`testing/sim/tests/sim/missed_entries.rs`, with the mutants of `missed_entries.toml`. Most cases that are left have a test that is expected to fail, and in each the reader must get the next entry.

@@ -1,6 +1,6 @@
 # Three ways in which subscribers stall a shard
 
-Status: fixed.
+Status: fixed, but for the first, which is only eased.
 
 A model testing the limits found these. Each broke the promise that one transaction delays others by less than 250 ms. [A fourth](overwritten-key-has-no-expiry.md#fix) was in the search for events.
 
@@ -15,4 +15,4 @@ The block itself can still be refused, since ten million matches take longer tha
 ## Tests
 
 `headcounts::so_it_does_a_shorter_one_that_is_set_aside_too` in the simulator, and `a_closed_connections_subscriptions_are_handed_over_a_few_at_a_time` in `crates/commands/src/subscribers.rs`.
-The first row has no test that fails without it, because the simulator's clock does not see that loop. It was measured on real processes.
+The first row has no test that fails without it, because the simulator's clock does not see that loop. On real processes, with a load average of 66 on 32 cores, the stall fell to 0.66 s, without elections or refusals. Each range still has a poll and an answer of its own.

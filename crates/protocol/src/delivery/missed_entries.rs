@@ -2,7 +2,7 @@
 //!
 //! Before a leader runs a part that may remove entries, it reads the stream for those who [wait](super::waking) there. Such a command was
 //! running at that instant, and so may take effect then. Its next read says for how long it has been running, and gets that result. The
-//! leadership is confirmed afterwards, as for any [read](super::reads). No writer waits for a reader.
+//! leadership is confirmed afterwards, as for any [read](super::reads).
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -65,6 +65,8 @@ struct Line {
     stock: Stock,
     /// Of each consumer group that has waiters.
     groups: BTreeMap<Blob, Stock>,
+    /// Of a stream, at the last look.
+    last_id: StreamId,
     /// It has been written since.
     is_written: bool,
     needs_look: bool,
@@ -167,6 +169,7 @@ impl Line {
 
     /// Those who should be woken now.
     fn choose(&mut self, offer: Option<Offer>) -> Vec<Who> {
+        self.last_id = if let Some(Offer::ToRead(last_id)) = offer { last_id } else { StreamId::MIN };
         let sleepers = |places: Range<_>| self.asleep.range(places).map(|(_, who)| who);
         if let Some(Offer::ToTake(want, elements)) = offer {
             return self.stock.choose(elements, self.awake.len(), sleepers(places(want)));
@@ -286,6 +289,11 @@ impl AwaitedKeys {
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         self.lines.keys()
+    }
+
+    /// That of an awaited stream, at the last look.
+    pub fn last_id(&self, key: &Key) -> Option<StreamId> {
+        Some(self.lines.get(key)?.last_id)
     }
 
     /// The node of each waiter.
