@@ -39,6 +39,14 @@ HAProxy's `tcp-ut 2s` removes the first. It also resets a client whose receive w
 A prototype had loaded 1.5 million keys through it by one pipeline of redis-py. On a busier machine that was reset, while 100,000 passed.
 The shipped config has it anyway, because that client gets an error, where a late write is silent.
 
+### Why the node cannot judge by the key
+
+One proposal was to refuse an old write if another client has written its key since. Take a live loader whose `SET` waits behind ten seconds of its own pipeline, while another client sets the same key.
+Then replace the loader by a proxy that has lost its client, who is that other writer. Every node receives the same bytes at the same times, so both writes are refused or neither is.
+
+Refusing both keeps the bound, but breaks promise 5 on a healthy cluster: every long pipeline of jobs or counters shares keys with other clients. That is 0.3.0's failure again, and `behind_proxy = true` offers it already.
+So no rule at the node can serve the one and stop the other. Nor can the 2 s be 0, since a close may be lost, and silence takes time to notice. Within those limits the bound [now holds as stated](one-deadline.md).
+
 ## Deleting the code that raced the 2 s
 
 `catching_up.rs` and `stock.rs` let blocking pops share a transaction, and let transactions pass commands about the node, once a pipeline had waited 0.1 s. They were 280 lines, with branches in five other files.

@@ -38,6 +38,11 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [An import dropped or refused jobs that `XNACK` had released](import-mishandles-released-jobs.md)
 - [A large saved answer makes a backup unrestorable](large-saved-answer-stops-a-restore.md)
 - [A late upload undoes a finished backup](late-upload-undoes-a-backup.md)
+- [A write from a far site landed 2.35 s after its client had closed](write-from-a-far-site-lands-late.md)
+- [A small write got the time that its neighbours' bytes needed](shared-turn-lets-a-small-write-land-late.md)
+- [Between far sites, an inherited write overwrote one that was sent over 2 s later](inherited-write-lands-late-across-sites.md)
+- [Word that a part was arriving kept an abandoned write alive](slow-links-let-an-abandoned-write-land-late.md)
+- [A script in its turn took a key of an overdue write](script-takes-a-key-of-an-overdue-write.md)
 - [A write without a token landed late under the default settings](late-write-lands-by-default.md)
 - [A feed, a following backup and an idle Rust client lost a cluster whose servers were all replaced](readers-lose-replaced-servers.md)
 - [A restore ends lifetimes that a reboot has lengthened](restore-ends-lifetimes-early-after-a-reboot.md)
@@ -474,6 +479,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Scripts that read lifetimes on two shards and write were refused when many overlap](scripts-with-ttls-of-two-shards-are-refused.md)
 - [Some load seeds miss a bound on recovery, goodput or bystanders](load-seeds-miss-their-bounds.md)
 - [A restart beside a peer whose saves take just over a second took eight of its saves](restart-beside-slow-peer-wastes-a-round.md)
+- [Between sites, a request for a failed shard was refused after 1.2 s](failed-shard-is-refused-late-across-sites.md)
+- [A script without a token waited in line for twice as long as promised](line-of-scripts-outlasts-its-limit.md)
 - [A node's first read of a shard without a majority is refused after 0.74 s, not within half a second](first-read-is-refused-late.md)
 - [In the second after a leader has lost its followers, a read is refused after 0.7 s, not within half a second](read-is-refused-late-by-a-leader-without-followers.md)
 - [`skein status --connect` gives up on an overloaded node](status-gives-up-on-an-overloaded-node.md)

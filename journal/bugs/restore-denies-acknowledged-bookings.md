@@ -26,6 +26,9 @@ The floor is now the time at which the new cluster opens, by the median of its n
 A fast client's lost token can have a `SENT` after the opening, and then has the same bytes as a new one. No rule can tell those apart. But a token is never dated before its `SENT`, so the backup shows the leads of recent clients. The restore waits
 until the greatest has passed since it began, up to a minute, and warns of greater ones. The lead is measured against the backup's moment, so it is short by the age of the client's last token. A model testing this had a clock 3 s ahead, backed up 1 s after its last booking, and restored at once: both lost bookings booked anew.
 
+No better estimate could close this. A client whose clock jumps ahead after the backup's moment, or which first connects then, leaves no trace in the backup. Its resend reaches a cluster that holds the same data, at the same time,
+as if it had made that token a moment ago. Only the client knows which cluster it first asked. So a cure needs tokens that name their cluster's origin, which is a new form of `ONCE` that clients would have to send.
+
 A following backup now reports to the nodes every 5 s, from beside its work, and says that it follows. It used to report between two steps, and so not while it took a new base. `SkeinBackupBehind` fires at 30 s. The readers' lag was no use for that:
 it knows nothing of uploads, and a backup that has finished looks like one that has died.
 

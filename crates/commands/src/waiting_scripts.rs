@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use skein_data::limits::MAX_RUNS_IN_BATCH;
+use skein_data::script::MAX_WAIT_IN_LINE_US;
 use skein_data::{Key, Transaction, WriteDeadline};
 
 /// No more wait at one key. Further ones go alone, under their delegate's quotas.
@@ -12,6 +13,9 @@ const MAX_WAITING: usize = 4_096;
 
 /// Clients that have just been answered are likely to be back at once. The next batch waits for them, for this long at most.
 const GATHERING_US: u64 = 2_000;
+
+/// A queue is searched for overdue scripts at most this often.
+const SEARCH_US: u64 = 20_000;
 
 /// One request, which has no attempt in flight.
 #[derive(Clone, Debug)]
@@ -39,6 +43,8 @@ struct Queue {
     last: Option<(u64, u64)>,
     /// After that: how many are expected, and until when.
     gathering: (usize, u64),
+    /// When to search it for overdue scripts.
+    search_us: u64,
     expects_declines: bool,
 }
 
@@ -50,6 +56,14 @@ pub(crate) struct Departure {
     pub members: Vec<WaitingScript>,
     /// A member of the last one was declined.
     pub expects_declines: bool,
+}
+
+impl WaitingScript {
+    /// How much longer it may wait.
+    fn left_us(&self, now_us: u64) -> u64 {
+        let in_line_us = (self.began_us + MAX_WAIT_IN_LINE_US).saturating_sub(now_us);
+        self.deadline.map_or(in_line_us, |deadline| deadline.left_us(now_us).min(in_line_us))
+    }
 }
 
 impl Queue {
@@ -70,6 +84,20 @@ impl WaitingScripts {
         let mut queues = self.0.lock();
         let Queue { scripts, .. } = queues.entry(key.clone()).or_default();
         (scripts.len() < MAX_WAITING).then(|| scripts.push_back(script)).is_some()
+    }
+
+    /// Takes out the scripts that may wait no longer. Returns their tickets, and when to call this again.
+    pub fn take_overdue(&self, now_us: u64) -> (Vec<u64>, u64) {
+        let (mut tickets, mut due_us) = (Vec::new(), u64::MAX);
+        for queue in self.0.lock().values_mut().filter(|queue| !queue.scripts.is_empty()) {
+            if now_us >= queue.search_us {
+                tickets.extend(queue.scripts.iter().filter(|it| it.left_us(now_us) == 0).map(|it| it.ticket));
+                queue.scripts.retain(|it| it.left_us(now_us) > 0);
+                queue.search_us = now_us + SEARCH_US;
+            }
+            due_us = due_us.min(queue.search_us);
+        }
+        (tickets, due_us)
     }
 
     /// The next batch, or else when one is due.

@@ -10,6 +10,7 @@ use crate::outbox::Outbox;
 use crate::time::ProcessStalls;
 use crate::time::clock_skew::PeerClocks;
 use crate::time::distances::Distances;
+use crate::time::long_links::LongLinks;
 use crate::time::measurements::{Measurements, ROUND_TRIPS_IN_DEADLINE};
 use crate::time::pacing::Pacing;
 use crate::time::shard_clock::ShardClock;
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     pub timing: Timing,
     pub measurements: Measurements,
     distances: Distances,
+    long_links: LongLinks,
     pub pacing: Pacing,
     pub tracer: Tracer,
     /// The time for timers, which leaves out pauses of the process; see [`Stopwatch`](crate::time::Stopwatch).
@@ -79,6 +81,7 @@ impl Context {
             timing: measurements.timing(&settings.timing),
             measurements,
             distances: Distances::default(),
+            long_links: LongLinks::default(),
             pacing: Pacing::new(settings.timing.starved_us.is_some(), settings.shares_hosts),
             tracer: Tracer::new(me),
             is_learner: settings.starts_as_learner,
@@ -195,6 +198,17 @@ impl Context {
         self.measurements.round_trip_us(&self.settings.timing)
     }
 
+    /// Whether that is known to be less than `us`. It is not, if it is as long as a measurement can be.
+    pub fn is_longer_than_round_trip(&self, us: u64) -> bool {
+        self.round_trip_us() < us.min(self.settings.timing.refuse_us / 4)
+    }
+
+    /// After how long a silence a shard is suspected. Between sites, that must leave time for a probe before its requests are refused.
+    pub fn suspicion_us(&self) -> u64 {
+        let is_capped = !self.settings.geography.0.is_empty() && self.is_longer_than_round_trip(u64::MAX);
+        self.timing.retry_us.min(if is_capped { self.settings.timing.failover_us() } else { u64::MAX })
+    }
+
     /// Finds out whether a shard that has not answered in time is only far away.
     pub fn measure_distance(&mut self, shard: ShardId) {
         if shard != self.me.shard && self.distances.take_ping(shard, self.now_us, self.timing.quorum_us) {
@@ -218,6 +232,9 @@ impl Context {
     /// Records the answer to the ping that was sent at `sent_us`.
     pub fn on_pong(&mut self, from: NodeId, sent_us: u64, wall_us: u64) {
         self.distances.on_pong(from.shard, sent_us, self.now_us);
+        if self.long_links.on_pong(from, sent_us, self.now_us) {
+            self.report(Event::TooFar(from, self.now_us - sent_us));
+        }
         let is_awaited = self.measurements.on_pong([from, self.me], sent_us, self.now_us, &self.settings);
         self.timing = self.measurements.timing(&self.settings.timing);
         if is_awaited && from.shard == self.me.shard {

@@ -188,6 +188,8 @@ pub enum Event {
     Unanswerable(Ticket),
     /// The mark or [other control](crate::Replica::run_for_tool) with this number has committed at this counter, or has failed. This is always reported.
     Marked(u64, Option<u64>),
+    /// A round trip to this node takes so many microseconds, which no write without a token has. This is always reported.
+    TooFar(NodeId, u64),
     /// These [waiters](crate::Command::Wait) should try again.
     Woken(Vec<WaiterId>),
     /// This is for its [subscribers](crate::Replica::listen).

@@ -155,6 +155,11 @@ impl Scripts {
         self.paces.get(&id).into_iter().for_each(|pace| Warm::ToWrite.value(pace));
     }
 
+    /// Whether the attempt `id` is that of a script which may write, and has no token.
+    pub fn is_tokenless(&self, id: RequestId) -> bool {
+        self.committing.get(&id).is_some_and(|execution| execution.program().writes_without_token())
+    }
+
     pub fn began_us(&self, id: RequestId) -> Option<u64> {
         self.paces.get(&id).map(|pace| pace.began_us)
     }

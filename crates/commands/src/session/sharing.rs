@@ -20,6 +20,11 @@ impl Session {
         })))
     }
 
+    /// Whether the request has a script without a token. Its attempt need not show that, if it only fetches.
+    pub fn has_tokenless_script(&self, id: RequestId) -> bool {
+        self.scripts.is_tokenless(id)
+    }
+
     /// If several units share the request, the size of the smallest that writes without a token. Its deadline is that of all.
     pub fn least_shared_write_bytes(&self, id: RequestId) -> Option<usize> {
         self.pipeline.running_plans().nth(1).filter(|_| self.pipeline_request == Some(id))?;

@@ -74,12 +74,22 @@ pub(super) fn drive<H: Host>(clients: &mut Clients<H>, requests: &mut Vec<(Ticke
             }
         }
     }
+    // Each connection knows whether its script may go on.
+    let waiting = clients.host.node().hot_keys().map(|hot| hot.waiting.take_overdue(now_us));
+    let (overdue, search_us) = waiting.unwrap_or((Vec::new(), u64::MAX));
+    if !overdue.is_empty() {
+        answer(
+            clients,
+            overdue.into_iter().map(|it| (it, Ok(Answer::Stale(Box::default())))).collect(),
+            now_us,
+        );
+    }
     clients.joint.due_us = match JointBatch::depart(clients.host.node()) {
         Ok(batch) => {
             step(clients, batch, requests, now_us);
             now_us
         }
-        Err(due_us) => due_us,
+        Err(due_us) => due_us.min(search_us),
     };
 }
 

@@ -22,11 +22,12 @@ impl<H: Host> Clients<H> {
         program.into_iter().for_each(|program| request.attach_program(program));
         request.set_script_run(script_run);
         self.classify(ticket, &mut request, now_us);
-        // A joint batch runs the script again, and may write where this attempt would not.
-        let mut joinable = turn.iter().filter_map(|turn| turn.joinable.as_ref());
-        let is_tokenless = request.writes_without_token() || joinable.any(|it| it.writes_without_token());
+        // Whatever this attempt does, a script lines up in order to write. A joint batch may even do that for it.
+        let Pending { client, request_id, .. } = self.tickets[ticket as usize];
+        let lines_up = turn.as_ref().is_some_and(|turn| !turn.is_held);
+        let is_tokenless = request.writes_without_token()
+            || (lines_up && self.find(client).is_some_and(|it| it.session.has_tokenless_script(request_id)));
         if self.take_up(ticket, &mut request, is_tokenless, now_us).is_none() {
-            let Pending { client, request_id, .. } = self.tickets[ticket as usize];
             self.find(client).into_iter().for_each(|client| client.session.patience.forget(request_id));
             self.reply(ticket, Err(Refusal::Late), now_us);
             return None;

@@ -112,7 +112,7 @@ struct Job {
     parts: SmallVec<[(ShardId, Arc<PreparedPart>); 2]>,
     unit_starts: Option<Arc<[u32]>>,
     writes: bool,
-    /// Set if it writes without a token. Every copy of every attempt has a [`TimeLimit`] that ends by then.
+    /// Set if it writes without a token, or waits in line to do so. Every copy of every attempt has a [`TimeLimit`] that ends by then.
     write_deadline: Option<WriteDeadline>,
     /// See [`Prepared::set_guards_lapse`].
     guards_lapse_us: Option<u64>,
@@ -193,7 +193,7 @@ impl Job {
         let from_admission =
             || WriteDeadline::new(cx.monotonic_us.saturating_sub(request.waited_us), request.written_bytes());
         let is_limited = request.writes_without_token() && matches!(requester, Requester::Client(_));
-        let write_deadline = is_limited.then(|| request.write_deadline.unwrap_or_else(from_admission));
+        let write_deadline = request.write_deadline.or_else(|| is_limited.then(from_admission));
         let Prepared { parts, writes, bytes, is_sparse, is_last, is_impatient, .. } = request;
         let footprint = Footprint::new(parts.iter().map(|(shard, _)| *shard), bytes, is_sparse);
         let run_kind = request.script_run.as_ref().map(|run| run.kind).filter(|_| parts.len() > 1 && writes);

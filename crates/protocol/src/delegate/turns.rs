@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use skein_data::script::Turn;
+use skein_data::script::{MAX_WAIT_IN_LINE_US, Turn};
 use skein_data::{Answer, Key};
 
 use super::{Delegate, Job};
@@ -76,7 +76,8 @@ impl Waiter {
         let allowed_us = PATIENCE_FACTOR * self.job.deadline_us.saturating_sub(self.job.arrived_us);
         let turn = self.job.turn.as_ref().expect("only a job with a turn waits for it");
         cx.now_us - self.joined_us > allowed_us
-            || cx.monotonic_us.saturating_sub(turn.began_us) > 2 * PATIENCE_FACTOR * cx.timing.refuse_us
+            || cx.monotonic_us.saturating_sub(turn.began_us)
+                >= MAX_WAIT_IN_LINE_US.min(2 * PATIENCE_FACTOR * cx.timing.refuse_us)
     }
 }
 

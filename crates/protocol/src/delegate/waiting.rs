@@ -106,10 +106,14 @@ impl Job {
     /// Whether it should wait no longer for a failover of `shard`. A leader's last message may have crossed the request. It is then
     /// suspected only after the resend, although it has been silent all along.
     pub(super) fn gives_up_on(&self, shard: ShardId, directory: &Directory, cx: &Context) -> bool {
-        let (failover_us, retry_us) = (cx.timing.failover_us(), cx.timing.retry_us);
+        // The time is promised, so distance does not lengthen it. But a probe must have had time to come back.
+        let failover_us = cx.settings.timing.failover_us();
+        let is_silent = |suspected_us| {
+            suspected_us + cx.timing.retry_us > failover_us && cx.is_longer_than_round_trip(suspected_us)
+        };
         directory.has_failed(shard, cx)
-            || (cx.now_us - self.arrived_us > failover_us + 2 * retry_us
-                && directory.suspected_us(shard, cx).is_some_and(|us| us + retry_us > failover_us))
+            || (cx.now_us - self.arrived_us > failover_us + 2 * cx.settings.timing.retry_us
+                && directory.suspected_us(shard, cx).is_some_and(is_silent))
     }
 }
 
@@ -145,6 +149,7 @@ impl Delegate {
                 self.refuse(job, wait.refusal(), cx)
             }
             Err(wait @ (Wait::Key(_) | Wait::Shard(_) | Wait::Spare(_))) => self.queues.push(wait, job, cx),
+            Err(Wait::Turn) if job.left_us(cx) == Some(0) => self.reply(job, Err(Refusal::Late), cx),
             Err(Wait::Turn) => self.join_line(job, directory, cx),
             Err(Wait::Failover(_)) => self.held.push(Job { was_held: true, ..job }),
             Err(_) => self.held.push(job),

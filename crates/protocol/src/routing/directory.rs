@@ -449,7 +449,7 @@ impl Directory {
                 self.shards[usize::from(shard)].state = State::Trusted;
             }
             if let State::Awaited { since_us } = self.shards[usize::from(shard)].state
-                && cx.now_us - since_us > cx.timing.retry_us
+                && cx.now_us - since_us > cx.suspicion_us()
             {
                 self.suspect(shard, false, cx);
             }

@@ -3,6 +3,7 @@
 //! - [`measurements`] derives the timers from round trips and sync times.
 //! - [`sites`] lengthens them where a node waits for other sites.
 //! - [`distances`] finds the shards that are too far away for those.
+//! - [`long_links`] finds the nodes that are too far away for a write without a token.
 //! - [`pacing`] decides how long work waits for a batch, by the [`machine_load`] among other things, unless an experiment gives a [`fixed_pace`].
 //! - [`shard_clock`] keeps the time by which keys expire, through failovers and restarts.
 //! - [`clock_skew`] notices a wall clock that disagrees with its peers'.
@@ -11,6 +12,7 @@
 pub(crate) mod clock_skew;
 pub(crate) mod distances;
 pub(crate) mod fixed_pace;
+pub(crate) mod long_links;
 pub(crate) mod machine_load;
 pub(crate) mod measurements;
 pub(crate) mod pacing;

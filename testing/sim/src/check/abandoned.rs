@@ -30,9 +30,10 @@ impl Abandoned {
     }
 
     /// The deadline of a request that has come through no frontend, and is taken up now.
-    pub fn deadline(&self, request: &Prepared, now_us: u64) -> WriteDeadline {
+    pub fn deadline(&self, request: &Prepared, now_us: u64) -> Option<WriteDeadline> {
         let usual = WriteDeadline::new(now_us, request.written_bytes());
-        usual.no_later_than(usual.left_us(0) - (PROMISED_US - self.patience_us))
+        let deadline = usual.no_later_than(usual.left_us(0) - (PROMISED_US - self.patience_us));
+        request.writes_without_token().then_some(deadline)
     }
 
     pub fn on_taken_up(&mut self, ticket: Ticket, request: &Prepared, now_us: u64) {

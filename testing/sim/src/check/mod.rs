@@ -294,6 +294,7 @@ impl Checkers {
             | Event::Offered(..)
             | Event::TookKeys(..)
             | Event::Woken(_)
+            | Event::TooFar(..)
             | Event::Heard(_)
             | Event::Superseded
             | Event::Diverged(_)

@@ -219,6 +219,7 @@ pub(super) fn event(event: &Event) -> String {
         Event::Marked(_, counter) => format!("has made a mark at {counter:?}"),
         Event::Controlling(id, control) => format!("multicasts {id:?}: {control:?}"),
         Event::Heard(heard) => format!("hears {heard:?}"),
+        Event::TooFar(peer, _) => format!("finds {peer:?} too far away"),
         Event::Woken(waiters) => format!("wakes its clients {waiters:?}"),
         Event::Unanswerable(ticket) => format!("hangs up on #{ticket}"),
         Event::Moved(result) => format!("ends its order: {result:?}"),

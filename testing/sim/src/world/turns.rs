@@ -112,7 +112,7 @@ impl World {
             request.set_script_run(self.script_runs.remove(&ticket));
             request.set_guards_lapse(lapse_us);
         }
-        request.set_write_deadline(Some(self.checkers.abandoned.deadline(&request, now_us)));
+        request.set_write_deadline(self.checkers.abandoned.deadline(&request, now_us));
         if self.witnessing.has(ticket) {
             request.mark_witnessed();
         }

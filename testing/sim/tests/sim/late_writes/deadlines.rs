@@ -10,15 +10,15 @@ use skein_sim::world::Conditions;
 use super::SECOND_US;
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
 
-const MS: u64 = 1_000;
+pub const MS: u64 = 1_000;
 const PROMISED_US: u64 = 2 * SECOND_US;
 
 /// One way, from a to b, from a to c, and from b to c. The first are those of the manual's example.
-const EXAMPLE_MS: [u64; 3] = [5, 15, 40];
-const FAR_MS: [u64; 3] = [80; 3];
+pub const EXAMPLE_MS: [u64; 3] = [5, 15, 40];
+pub const FAR_MS: [u64; 3] = [80; 3];
 
 /// Each node is at the site that its name ends in, and the leaders are at a.
-fn sites(shards: u16, one_way_ms: [u64; 3]) -> TestResult<TestCluster> {
+pub fn sites(shards: u16, one_way_ms: [u64; 3]) -> TestResult<TestCluster> {
     let places = std::array::from_fn(|site| Location { site: site as u8, rank: site as u8 });
     let geography = Geography((0..shards).map(|_| places).collect());
     let mut cluster = TestCluster::new(Settings { geography, ..settings(shards) })?;
@@ -57,21 +57,21 @@ fn set(key: &str, bytes: usize) -> String {
     format!("*3\r\n$3\r\nSET\r\n${}\r\n{key}\r\n${bytes}\r\n{}\r\n", key.len(), "v".repeat(bytes))
 }
 
-struct Clients {
-    cluster: TestCluster,
-    sessions: Sessions,
+pub struct Clients {
+    pub cluster: TestCluster,
+    pub sessions: Sessions,
 }
 
 impl Clients {
-    fn new(cluster: TestCluster) -> Self {
+    pub fn new(cluster: TestCluster) -> Self {
         Self { cluster, sessions: Sessions::default() }
     }
 
-    fn connect(&mut self, name: &str) -> TestResult<Connection> {
+    pub fn connect(&mut self, name: &str) -> TestResult<Connection> {
         Ok(self.sessions.connect(&self.cluster.world, node(name)?))
     }
 
-    fn run(&mut self, for_us: u64) -> TestResult {
+    pub fn run(&mut self, for_us: u64) -> TestResult {
         Ok(self.sessions.run(&mut self.cluster.world, for_us)?)
     }
 
@@ -306,4 +306,39 @@ fn an_overdue_script_takes_no_key_that_a_read_has_found_unchanged() -> TestResul
     cluster.run(SECOND_US)?;
     let has_taken = cluster.lines[before..].iter().any(|line| line.text == "(ScriptTookKeys)");
     ensure(!has_taken, (found, "that it has taken x0"))
+}
+
+/// Writes of two keys keep coming, while links stall, nodes pause and leaders change for about as long as the deadline. Returns how many commit.
+fn write_through_random_faults(seed: u64) -> TestResult<usize> {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut cluster = sites(3, [[1; 3], EXAMPLE_MS, FAR_MS][rng.usize(..3)])?;
+    let (nodes, mut tickets) = (Vec::from_iter(cluster.world.nodes()), Vec::new());
+    let offset_us = [-60, 60, 3_600][rng.usize(..3)] * SECOND_US as i64;
+    nodes.iter().filter(|it| it.shard == 1).for_each(|&it| cluster.world.set_clock(it, offset_us));
+    for _ in 0..200 {
+        let ([one, other], for_us) = ([(); 2].map(|()| nodes[rng.usize(..9)]), rng.u64(1_500..3_000) * MS);
+        match rng.u32(..60) {
+            0 | 1 => hold(&mut cluster, &format!("{one:?}"), &format!("s{}", other.shard), for_us),
+            2 => hold(&mut cluster, &format!("s{}", one.shard), &format!("s{}", other.shard), for_us),
+            3 => cluster.world.pause(one, for_us),
+            4 | 5 => cluster.world.transfer_leadership(one),
+            _ => {}
+        }
+        let steps = ["set x0 a", "set x1 a", "set x0 a, set x1 a"][rng.usize(..3)];
+        tickets.push(cluster.ask(&format!("{:?}", nodes[rng.usize(..9)]), steps)?);
+        cluster.run(rng.u64(..200) * MS)?;
+        cluster.lines.clear();
+    }
+    cluster.run(5 * SECOND_US)?;
+    cluster.world.check_history()?;
+    Ok(tickets.into_iter().filter(|&ticket| cluster.outputs(ticket).is_some()).count())
+}
+
+#[test]
+fn no_random_fault_lets_a_write_land_late_between_far_sites_with_wrong_clocks() -> TestResult {
+    let mut commits = 0;
+    for seed in 0..12 {
+        commits += write_through_random_faults(seed).map_err(|error| format!("seed {seed}: {error}"))?;
+    }
+    ensure(commits > 12 * 50, commits)
 }

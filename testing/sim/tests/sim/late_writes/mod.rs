@@ -3,6 +3,7 @@
 mod deadlines;
 mod fast_clocks;
 mod patience;
+mod refusals;
 mod stamps;
 
 use skein_data::{Answer, Output};
