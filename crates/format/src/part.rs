@@ -55,14 +55,6 @@ pub struct OtherParts {
 }
 
 impl OtherParts {
-    /// Whether they are `parts`, whatever their notes.
-    pub fn are(&self, parts: &[(ShardId, Part)]) -> bool {
-        let is_same = |((it, packed), (shard, part)): (&(ShardId, Packed), &(ShardId, Part))| {
-            it == shard && packed.0.starts_with(&Packed::new(part).0)
-        };
-        self.parts.len() == parts.len() && self.parts.iter().zip(parts).all(is_same)
-    }
-
     /// Roughly the memory that they take.
     pub fn size_bytes(&self) -> usize {
         let records = self.records.iter().map(|(key, record)| Cost::of(key, record.as_ref()).bytes as usize);

@@ -43,6 +43,7 @@ mod outbox;
 mod prepared;
 mod provisional;
 mod refusal;
+mod replacing;
 mod replica;
 mod routing;
 mod running;

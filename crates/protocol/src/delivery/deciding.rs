@@ -160,13 +160,14 @@ impl Scheduler {
             }
             Some(Err(NoRerun::Impossible)) | None => None,
         };
-        let other_parts = old.others.as_ref().expect("a decider is told the other parts");
-        if others.has_lent_reads()
-            && !is_rerun
-            && (may_commit || others.drop_lent_reads(other_parts).is_none())
-        {
-            // The lender's next loan may have the records that were lacking.
-            return if self.chains.end(&others) { self.conflicts.wake(lock) } else { self.leave_to_vote(id) };
+        if others.has_lent_reads() && !is_rerun {
+            match (!may_commit).then(|| self.runner().drop_lent_reads(id, &others, window, env.cx)).flatten()
+            {
+                Some(rest) => others = rest,
+                // The lender's next loan may have the records that were lacking.
+                None if self.chains.end(&others) => return self.conflicts.wake(lock),
+                None => return self.leave_to_vote(id),
+            }
         }
         if is_contended {
             self.contended.was_amended = amended.is_some();
@@ -202,7 +203,7 @@ impl Scheduler {
             env.cx.mark(Mark::ChainFollowed);
         }
         if others.lent_keys().next().is_some() {
-            others.rule_out_dates(other_parts);
+            others.rule_out_dates(&old);
             let is_applied =
                 Verdict::are_applied(&[&others.verdicts[..], std::slice::from_ref(&run.verdict)].concat());
             let followers = self.chains.on_delivered(id, &others, is_applied, env.cx);

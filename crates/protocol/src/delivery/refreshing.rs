@@ -11,16 +11,16 @@
 //!
 //! The keys stay locked for that round of replication and for the votes. So this pays only for a batch with many members.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skein_data::script::has_read_time;
 use skein_data::{Part, Precision, ShardId, ShardTime, Step, View};
 
 use super::flow::LOGGING_FACTOR;
 use super::scripts::{NoRerun, Rerunning};
 use super::{Entry, Env, Open, Scheduler, Stage};
-use crate::{Index, Mark, PreparedPart, TxnId};
+use crate::replacing::{Earlier, Parts, Reliance, may_replace};
+use crate::{Index, Mark, OtherParts, PreparedPart, TxnId};
 
 /// Whether the scripts that have come with a part of `shard` are its share. A decider is not listed among its other parts.
 pub(super) fn is_share(part: &PreparedPart, shard: ShardId) -> bool {
@@ -76,8 +76,7 @@ fn run_share(
     let (old, time) = (part.clone(), ShardTime { now_ms, ..proposed.window.time() });
     let (program, others) =
         old.program().zip(old.others.as_ref()).expect("a share has scripts, and their steps on other shards");
-    let mut new = match scheduler.runner().rerun(program, Rerunning::Last(time, &others.records), store, env)
-    {
+    let new = match scheduler.runner().rerun(program, Rerunning::Last(time, &others.records), store, env) {
         Ok(parts) => parts,
         Err(NoRerun::Throttled) => {
             scheduler.throttle.defer(id, None, false, env.cx);
@@ -85,9 +84,7 @@ fn run_share(
         }
         Err(NoRerun::Impossible) => return Some(None),
     };
-    let own = new.iter().position(|(shard, _)| *shard == env.cx.me.shard).map(|at| new.remove(at).1.steps);
-    let before = Vec::from_iter(others.parts.iter().map(|(shard, packed)| (*shard, packed.unpack())));
-    let steps = refreshed(&old.steps, &own.unwrap_or_default(), [&before, &new]);
+    let steps = refreshed((env.cx.me.shard, &old), others, &new);
     let fresh =
         (steps != old.steps).then(|| Arc::new(old.with_steps_of(Part { steps, token: None, ..**old })));
     Some(fresh.filter(|fresh| {
@@ -106,27 +103,36 @@ pub(super) fn amend(scheduler: &mut Scheduler, id: TxnId, fresh: Arc<PreparedPar
     env.log(Entry::Amend(id, packed))
 }
 
-/// The `old` steps of a part, with the `new` ones of each member that fits. `others` are the share's parts for other shards, before and now.
-fn refreshed(old: &[Step], new: &[Step], others: [&[(ShardId, Part)]; 2]) -> Vec<Step> {
-    let new = BTreeMap::from_iter(Step::by_member(new).map(|steps| (steps[0].member(), steps)));
-    let [before, now] = others.map(|parts| {
-        let mut by_member = BTreeMap::<_, Vec<_>>::new();
-        for steps in parts.iter().flat_map(|(_, part)| Step::by_member(&part.steps)) {
-            by_member.entry(steps[0].member()).or_default().push(steps);
+/// The `old` steps of this shard's part, with the `new` ones of each member that may be replaced. `others` are the share's steps elsewhere.
+fn refreshed((own, old): (ShardId, &Part), others: &OtherParts, new: &Parts) -> Vec<Step> {
+    let before = Parts::from_iter(others.parts.iter().map(|(shard, packed)| (*shard, packed.unpack())));
+    let [mut before, mut now] = [&before, new].map(|parts| {
+        let mut by_member = BTreeMap::<_, Parts>::new();
+        for (shard, part) in parts {
+            for steps in Step::by_member(&part.steps) {
+                by_member.entry(steps[0].member()).or_default().push((*shard, part_of(steps)));
+            }
         }
         by_member
     });
-    let members = Step::by_member(old).map(|old| {
-        let member = old[0].member();
-        let fits = |new: &&[Step]| before.get(&member) == now.get(&member) && use_alike(old, new);
-        new.get(&member).copied().filter(fits).unwrap_or(old)
+    let members = Step::by_member(&old.steps).map(|steps| {
+        let member = steps[0].member();
+        let Some(new) = now.remove(&member) else { return steps.to_vec() };
+        let old = before.remove(&member).into_iter().flatten().chain([(own, part_of(steps))]);
+        let old = Vec::from_iter(old.map(|(shard, part)| (shard, PreparedPart::from(part))));
+        let reliance = |shard| if shard == own { Reliance::Locks } else { Reliance::Steps };
+        let old = Vec::from_iter(old.iter().map(|&(shard, ref part)| Earlier {
+            shard,
+            part,
+            reliance: reliance(shard),
+        }));
+        may_replace(&old, new)
+            .and_then(|mut it| it.parts.pop())
+            .map_or_else(|| steps.to_vec(), |(_, part)| part.steps)
     });
-    members.flatten().cloned().collect()
+    members.flatten().collect()
 }
 
-/// Only a part that has read `TIME` from the start has come with a limit for that.
-fn use_alike(old: &[Step], new: &[Step]) -> bool {
-    let [old_uses, new_uses] =
-        [old, new].map(|steps| BTreeSet::from_iter(steps.iter().map(|step| (&step.key, step.op.writes()))));
-    old_uses == new_uses && has_read_time(old) == has_read_time(new)
+fn part_of(steps: &[Step]) -> Part {
+    Part { steps: steps.to_vec(), ..Part::default() }
 }

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use skein_data::script::{Usage, fits};
-use skein_data::{Applied, Key, Part, ShardId, Step, Verdict, Write};
+use skein_data::script::Usage;
+use skein_data::{Key, Part, ShardId, Verdict, Write};
 use smallvec::SmallVec;
 
-use crate::{LentKey, Loan, OtherParts, Packed, PreparedPart};
+use crate::replacing::{Earlier, Parts, Reliance, Replacement, Revisions, Terms, may_replace};
+use crate::{LentKey, Loan, PreparedPart};
 
 /// How a transaction ends on the shards other than its decider.
 #[derive(Clone, Default)]
@@ -15,7 +16,7 @@ pub(super) struct Settled {
     pub verdicts: SmallVec<[Verdict; 2]>,
     /// The [loans](super::lending) that those verdicts come from.
     loans: SmallVec<[Option<Arc<Loan>>; 2]>,
-    pub revisions: Vec<(ShardId, Packed)>,
+    pub revisions: Revisions,
     /// The records of the lent keys before the transaction, and its writes to them if it commits.
     pub lent_records: Vec<Write>,
     pub lent_writes: Vec<Write>,
@@ -45,69 +46,57 @@ impl Settled {
         self.loans.iter().flatten().any(|loan| loan.reads(key))
     }
 
-    /// The same for the `new` parts of a later run, if they fit. That run may have ended before it came to some shard.
-    pub fn revised(
-        &self,
-        others: &OtherParts,
-        mut new: SmallVec<[(ShardId, Part); 2]>,
-        run_lent: impl Fn(&[Step], Vec<Step>) -> Option<Applied>,
-    ) -> Option<Self> {
-        let mut revised = self.clone();
-        for (((shard, packed), verdict), loan) in
-            others.parts.iter().zip(&mut revised.verdicts).zip(&self.loans)
-        {
-            let old = PreparedPart::decode(packed.clone()).ok()?;
-            let part =
-                new.iter().position(|(it, _)| it == shard).map(|at| new.remove(at).1).unwrap_or_default();
-            let is_lent = |step: &Step| loan.as_ref().is_some_and(|loan| loan.reads(&step.key));
-            let [(old_lent, old_rest), (new_lent, new_rest)] =
-                [&old.steps, &part.steps].map(|steps| steps.iter().cloned().partition::<Vec<_>, _>(is_lent));
-            if part.token != old.token || !fits(&old_rest, &new_rest, verdict, loan.is_some()) {
-                return None;
-            }
-            if !new_lent.is_empty() {
-                let run = run_lent(&old_lent, new_lent)?;
-                match (&*verdict, run.verdict) {
-                    (_, Verdict::Yes(outputs)) if outputs.is_empty() => {
-                        revised.lent_writes.extend(run.writes)
-                    }
-                    (Verdict::Yes(_), declined) if declined.is_decline() => *verdict = declined,
-                    _ => return None,
-                }
-            }
-            if part.steps != old.steps {
-                (old.may_be_revised() && part.may_be_revised() && !old.is_loose()).then_some(())?;
-                revised.revisions.push((*shard, in_place_of(&old, part).packed().clone()));
-            }
+    /// The same for the `new` parts of a later run, if they may replace those of the decider's `own` part and the others. That part's new steps come first.
+    pub fn replaced(&self, own: (ShardId, &PreparedPart), new: Parts, terms: &Terms) -> Option<(Part, Self)> {
+        let others = decoded(own.1)?;
+        let said = others.iter().zip(&self.verdicts).zip(&self.loans);
+        let mut old = SmallVec::<[_; 4]>::from_iter(said.map(|(((shard, part), verdict), loan)| Earlier {
+            shard: *shard,
+            part,
+            reliance: Reliance::Verdict(verdict, loan.as_deref(), terms),
+        }));
+        let at = old.partition_point(|it| it.shard < own.0);
+        old.insert(at, Earlier { shard: own.0, part: own.1, reliance: Reliance::Turn });
+        let Replacement { mut parts, revisions, declines, lent_writes } = may_replace(&old, new)?;
+        let mut settled = Self { revisions, lent_writes, ..self.clone() };
+        for (shard, declined) in declines {
+            settled.verdicts[others.partition_point(|(it, _)| *it < shard)] = declined;
         }
-        new.is_empty().then_some(revised)
+        Some((parts.pop()?.1, settled))
     }
 
     /// For a script that is stale on some other shard, and so is not run again. Its lenders get the steps that they have certified.
-    pub fn drop_lent_reads(&mut self, others: &OtherParts) -> Option<()> {
-        for ((shard, packed), loan) in others.parts.iter().zip(&self.loans) {
-            let Some(loan) = loan else { continue };
-            let old = PreparedPart::decode(packed.clone()).ok()?;
+    pub fn without_lent_reads(&self, own: (ShardId, &PreparedPart), terms: &Terms) -> Option<Self> {
+        let rest = decoded(own.1)?.into_iter().map(|(shard, old)| {
             let mut rest = Part::clone(&old);
-            rest.steps.retain(|step| !loan.reads(&step.key));
-            self.revisions.push((*shard, in_place_of(&old, rest).packed().clone()));
-        }
-        Some(())
+            rest.steps.retain(|step| !self.reads(&step.key));
+            (shard, rest)
+        });
+        let mut new = Parts::from_iter(rest);
+        new.insert(new.partition_point(|(it, _)| *it < own.0), (own.0, Part::clone(own.1)));
+        Some(self.replaced(own, new, terms)?.1)
     }
 
     /// A revision tells a lender that its part has no [date](super::dating). Without one it would wait for a commit, at each script of a chain.
-    pub fn rule_out_dates(&mut self, others: &OtherParts) {
+    pub fn rule_out_dates(&mut self, own: &PreparedPart) {
+        let (others, program) = own.others.as_ref().zip(own.program()).expect("a decider has the script");
         let is_timed = |loan: &Loan| loan.validity.is_some() && !loan.keys.is_empty();
         let timed =
             others.parts.iter().zip(&self.loans).find(|(_, loan)| loan.as_deref().is_some_and(is_timed));
-        if let Some((part, _)) = timed.filter(|_| self.revisions.is_empty()) {
-            self.revisions.push(part.clone());
+        if let Some(((shard, packed), _)) = timed.filter(|_| self.revisions.is_empty())
+            && let Ok(old) = PreparedPart::decode(packed.clone())
+        {
+            self.revisions = Revisions::restating(*shard, &old, program);
         }
     }
 }
 
-/// A part of a later run. It stays one of a write with all the old shards, whatever is left of that.
-pub(super) fn in_place_of(old: &PreparedPart, Part { steps, token, .. }: Part) -> PreparedPart {
-    let Part { output_quota_bytes, is_cross_shard_read, .. } = **old;
-    old.with_steps_of(Part { steps, token, output_quota_bytes, is_cross_shard_read })
+/// The other parts that have come with a decider's own.
+fn decoded(own: &PreparedPart) -> Option<SmallVec<[(ShardId, PreparedPart); 2]>> {
+    let others = own.others.as_ref().expect("a decider is told the other parts");
+    others
+        .parts
+        .iter()
+        .map(|(shard, packed)| Some((*shard, PreparedPart::decode(packed.clone()).ok()?)))
+        .collect()
 }
