@@ -24,7 +24,7 @@ Replicas of 0.4.0 would still stop. So below level 5 a request that asks for a c
 
 ## Cost
 
-Below level 5, a hot sale whose block has a `PUBLISH` takes turns, unless its steps on other shards never change. At level 5 there is none.
+Below level 5, a hot sale whose block has a `PUBLISH` takes turns, unless its steps on other shards never change. With 24 buyers, links of 10 ms and a channel each, that is 20 sales a second. Level 5 sold 197 and 219, and release 0.4.0 without a subscriber 229 and 217. The machine was busy, and only 0.4.0 was a release build.
 
 ## Options that lost
 

@@ -197,11 +197,7 @@ impl Scheduler {
             }
             None => {}
         }
-        env.cx.mark(Mark::DecidedLast);
-        others.revisions.iter().for_each(|_| env.cx.mark(Mark::PartRevised));
-        if others.lent_keys().any(|lent| lent.after.is_some()) {
-            env.cx.mark(Mark::ChainFollowed);
-        }
+        mark_decision(&others, env.cx);
         if others.lent_keys().next().is_some() {
             others.rule_out_dates(&old);
             let is_applied =
@@ -210,6 +206,14 @@ impl Scheduler {
             followers.iter().filter_map(|it| self.open.get(it)).for_each(|it| self.conflicts.wake(it.lock));
         }
         self.deliver_in_turn(id, window, run, others, env);
+    }
+}
+
+fn mark_decision(others: &Settled, cx: &mut Context) {
+    cx.mark(Mark::DecidedLast);
+    others.revisions.iter().for_each(|_| cx.mark(Mark::PartRevised));
+    if others.lent_keys().any(|lent| lent.after.is_some()) {
+        cx.mark(Mark::ChainFollowed);
     }
 }
 
