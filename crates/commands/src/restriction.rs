@@ -2,7 +2,7 @@
 //!
 //! No command checks for itself. Whatever a client or a script does to the data is a step, and [`check_steps`] sees each before it can run.
 
-use skein_data::{Acl, Blob, Database, Glob, Key, Op, Publication, Question, Step};
+use skein_data::{Acl, Blob, Database, Glob, Key, Op, Publication, Question, Step, Subject};
 
 use crate::error::{Denied, Error, quote};
 
@@ -19,7 +19,9 @@ pub(crate) fn check_steps(acl: &Acl, steps: &[Step]) -> Result<(), Error> {
         },
         // Its own steps are checked when it runs, and it may select another database.
         Op::Eval(eval) if !eval.is_procedure => Ok(()),
-        Op::Eval(_) | Op::Walk(_) => check_database(acl, key.database),
+        _ if matches!(op.traits().subject, Subject::Script | Subject::Shard) => {
+            check_database(acl, key.database)
+        }
         _ if op.flushes() && !acl.allows_all(true) => Err(Error::Denied(Denied::Key, "*".into())),
         _ => check_database(acl, key.database).and_then(|()| check_name(acl, &key.name, op.writes())),
     })

@@ -1,11 +1,12 @@
-//! Checks that no crate has an import cycle between its modules, and that no type [grows too wide](widths). Run it with
-//! `cargo run -p skein-imports`.
+//! Checks that no crate has an import cycle between its modules, that no type [grows too wide](widths), and that no [list of
+//! operations](lists) has a default. Run it with `cargo run -p skein-imports`.
 //!
 //! The rule on cycles holds at every level: the modules of a crate or of a folder, each together with its own submodules, must have
 //! an order in which each names only earlier ones. A re-exported item counts where it is defined. A module may name the
 //! items of its ancestors, since that is how Rust spreads one type's methods over several files. Test code is exempt.
 
 mod graph;
+mod lists;
 mod modules;
 mod widths;
 
@@ -17,6 +18,7 @@ use anyhow::Result;
 
 fn main() -> Result<ExitCode> {
     let (mut crates, mut cycles, mut widths) = (0, Vec::new(), widths::Widths::default());
+    let mut lists = Vec::new();
     for folder in ["crates", "testing"] {
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
@@ -30,6 +32,15 @@ fn main() -> Result<ExitCode> {
                 );
                 if folder == "crates" {
                     widths.count(&entry.file_name().to_string_lossy(), &modules);
+                    for (path, module) in &modules {
+                        let place = format!("{} {}", source.display(), path.join("::"));
+                        lists.extend(
+                            module
+                                .lists
+                                .iter()
+                                .map(|list| format!("{place} lists {list}. Ask `Op::traits`.\n")),
+                        );
+                    }
                 }
                 crates += 1;
             }
@@ -38,7 +49,12 @@ fn main() -> Result<ExitCode> {
     println!("{}{} import cycles in {crates} crates", cycles.concat(), cycles.len());
     let misfits = widths.misfits(widths::LIMITS);
     println!("{}{} types do not fit their limits", misfits.concat(), misfits.len());
-    Ok(if cycles.is_empty() && misfits.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    println!("{}{} lists of operations have a default", lists.concat(), lists.len());
+    Ok(if cycles.is_empty() && misfits.is_empty() && lists.is_empty() {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 #[cfg(test)]

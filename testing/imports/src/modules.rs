@@ -25,6 +25,8 @@ pub struct Module {
     pub named: Vec<Segments>,
     /// For each method that it defines outside a trait's `impl`, the name of its type.
     pub methods: Vec<String>,
+    /// Its [lists of operations](crate::lists) that have a default.
+    pub lists: Vec<String>,
 }
 
 type Read<'a> = &'a dyn Fn(&Path) -> io::Result<String>;
@@ -47,6 +49,7 @@ fn add(modules: &mut Modules, path: Segments, items: &[Item], folder: &Path, rea
         module.methods.extend(methods(item));
         let Item::Mod(child) = item else {
             module.visit_item(item);
+            module.lists.extend(crate::lists::with_default(item));
             continue;
         };
         let (name, folder) = (child.ident.to_string(), folder.join(child.ident.to_string()));

@@ -92,7 +92,7 @@ pub(super) fn shards_of(plan: &Plan, slots: &SlotMap) -> Vec<ShardId> {
         match &step.op {
             Op::Eval(eval) if eval.keys > 0 => keys.extend(step.declared_keys()),
             _ if !step.key.database.is_zero() => keys.push(step.key.clone()),
-            Op::Eval(_) | Op::Walk(_) => return slots.active().collect(),
+            Op::Eval(_) => return slots.active().collect(),
             _ if step.key.space == Space::All => return slots.active().collect(),
             _ => keys.push(step.key.clone()),
         }
