@@ -156,7 +156,7 @@ impl Op {
         match self {
             Self::Expiry(op) if let ExpiryOp::Limit(deadline, _) = **op => match deadline {
                 Deadline::In(lifetime_ms) => lifetime_ms < SOON_MS,
-                Deadline::At(at_ms) => at_ms.saturating_sub(now_ms) < SOON_MS,
+                Deadline::At(at_ms) | Deadline::Until(at_ms) => at_ms.saturating_sub(now_ms) < SOON_MS,
             },
             _ => self.traits().replaces_value,
         }

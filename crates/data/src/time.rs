@@ -31,13 +31,16 @@ impl ShardTime {
     }
 }
 
-/// When a key expires.
+/// When a key expires. This is a stored format: add variants only at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Deadline {
     /// This many milliseconds after the transaction's time.
     In(u64),
     /// At this Unix time, in milliseconds.
     At(u64),
+    /// The same for a key's [`Set`](crate::ExpiryOp::Set), which then leaves a missing key untouched if that time has passed. With `At` it
+    /// counts as deleted. It needs level 5.
+    Until(u64),
 }
 
 /// A key and a deadline that was set on it. A key is *due* once its deadline has passed and until it is deleted.

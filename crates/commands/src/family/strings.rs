@@ -1,6 +1,6 @@
 //! Strings and counters.
 
-use skein_data::{Condition, ExpiryOp, Op, Output, StringOp};
+use skein_data::{Condition, Deadline, ExpiryOp, Level, Op, Output, StringOp};
 
 use super::expiry::ExpiryFormat;
 use super::keys::each;
@@ -32,6 +32,10 @@ pub fn strlen(plan: &mut Plan, args: Args) -> Planned {
 pub fn set(plan: &mut Plan, args: Args) -> Planned {
     let SetOptions { condition, get, expiry, keeps_deadline } = SetOptions::parse(&args[2..])?;
     let deadline = expiry.map(|(format, time)| format.read_positive(time, "set")).transpose()?;
+    let deadline = match deadline {
+        Some(Deadline::At(unix_ms)) if plan.level >= Level::FIXES => Some(Deadline::Until(unix_ms)),
+        other => other,
+    };
     if get {
         plan.push(args[0], Op::Get)?;
     }

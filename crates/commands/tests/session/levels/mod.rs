@@ -1,6 +1,7 @@
 //! A block's answer does not depend on the level of the node that plans it or shows it.
 
 mod first_level;
+mod passed_deadlines;
 mod releases;
 mod rising;
 
