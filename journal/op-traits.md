@@ -6,7 +6,7 @@
 
 ## The decision
 
-`Op::traits()` is one `match` without a catch-all arm, and returns a struct with 19 properties. A new variant does not compile until it has chosen them. Tests for a single variant, which mostly take out its contents, stay where they are. A test of several variants with a default is what goes wrong, so `skein-imports` rejects that anywhere.
+`Op::traits()` is one `match` without a catch-all arm, and returns a struct with 20 properties. A new variant does not compile until it has chosen them. Tests for a single variant, which mostly take out its contents, stay where they are. A test of several variants with a default is what goes wrong, so `skein-imports` rejects that anywhere.
 
 Putting the lists side by side showed two more omissions, both of `FieldExpiry`:
 
@@ -22,7 +22,9 @@ Putting the lists side by side showed two more omissions, both of `FieldExpiry`:
 | Keep the traits in each step | Steps would grow, and some are edited in place. |
 | One function that is always inlined | Chosen. A caller reads one field, and the compiler drops the rest. |
 
-Arms start from a few bases, such as `WRITE`, which may do anything to its key. Those give the cautious answer where one exists. Naming all 19 fields in each arm would have taken 700 lines.
+I first took the inlining for granted. The assembly showed that `Op::flushes` still called `CollectionOp::only_removes`, whose result it drops, because the compiler could not see that the call has no effect. A plain `#[inline]` on the helpers did not help. Once they are always inlined, it is a test of the variant alone.
+
+Arms start from a few bases, such as `WRITE`, which may do anything to its key. Those give the cautious answer where one exists. Naming all 20 fields in each arm would have taken 700 lines.
 
 ## What must not change
 

@@ -62,6 +62,8 @@ pub struct Traits {
     pub needs_only_records: bool,
     /// Its verdict tells of more than the records that it looks up and their lifetimes.
     pub shows_shard: bool,
+    /// A decider may replace the steps of a part that has it.
+    pub may_be_revised: bool,
     /// It can reject its transaction without being an error.
     pub is_condition: bool,
     /// It reads a version for `WATCH`, or is a guard.
@@ -89,6 +91,7 @@ impl Traits {
         moves_value: true,
         needs_only_records: false,
         shows_shard: false,
+        may_be_revised: true,
         is_condition: false,
         watches: false,
         has_amount: false,
@@ -97,7 +100,7 @@ impl Traits {
     const GLANCE: Self = Self { outputs_value: false, moves_value: false, ..Self::READ };
     const CONDITION: Self = Self { is_condition: true, is_silent: true, is_observed: false, ..Self::GLANCE };
     /// A question that the leader answers from other state than the records.
-    const INQUIRY: Self = Self { looks_up: false, shows_shard: true, ..Self::GLANCE };
+    const INQUIRY: Self = Self { looks_up: false, shows_shard: true, may_be_revised: false, ..Self::GLANCE };
     /// A write that may do anything to its key, and outputs a few bytes.
     const WRITE: Self = Self {
         writes: true,
@@ -136,7 +139,8 @@ impl Traits {
             ExpiryOp::Persist => Self { replaces_lifetime: true, ..keeps_value },
             ExpiryOp::Expire(_) => Self { moves_value: false, ..keeps_value },
             ExpiryOp::PinnedUnixTime(_) => keeps_value,
-            ExpiryOp::Seeded(_, op) => Self::of_deadline(op),
+            // It holds a field's `Set`, and only in an encoding.
+            ExpiryOp::Seeded(..) => Self::WRITE,
         }
     }
 
@@ -172,7 +176,7 @@ impl Traits {
 }
 
 impl Op {
-    /// Its properties. This is always inlined, so a caller computes only those that it uses.
+    /// Its properties. This is always inlined, so a caller computes only those that it uses. What it calls must always be inlined too.
     #[inline(always)]
     #[expect(clippy::too_many_lines, reason = "it is one table")]
     pub fn traits(&self) -> Traits {
@@ -221,12 +225,15 @@ impl Op {
                 needs_only_records: true,
                 ..T::read_or_write(op.writes())
             },
-            Self::Msetnx(op) => T { outputs_value: false, ..T::read_or_write(op.value().is_some()) },
+            Self::Msetnx(op) => {
+                T { outputs_value: false, may_be_revised: false, ..T::read_or_write(op.value().is_some()) }
+            }
             Self::Expiry(op) => T::of_deadline(op),
             Self::FieldExpiry(on) => T::of_fields_deadline(&on.1),
             Self::Collection(op) => T::of_collection(op),
             Self::Flush | Self::FlushDatabase => T {
                 subject: Subject::Flushed,
+                may_be_revised: false,
                 is_silent: true,
                 is_observed: false,
                 looks_up: false,
@@ -248,6 +255,7 @@ impl Op {
                     adds_data: loads,
                     moves_value: loads,
                     shows_shard: true,
+                    may_be_revised: false,
                     ..T::read_or_write(!control.is_mark())
                 }
             }

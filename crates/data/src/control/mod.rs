@@ -175,6 +175,7 @@ impl Control {
     }
 
     /// Whether it is one.
+    #[inline(always)]
     pub fn is_mark(&self) -> bool {
         matches!(self.action, ControlOp::Mark(_))
     }

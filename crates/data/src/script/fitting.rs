@@ -85,8 +85,7 @@ pub(super) fn is_open(steps: &[Step], at: usize) -> bool {
 impl Part {
     /// Whether a decider may replace its steps. A leader writes the answer to a headcount into its own copy of the part.
     pub fn may_be_revised(&self) -> bool {
-        let is_fixed = |op: &Op| matches!(op, Op::Headcount(_) | Op::Listing(_) | Op::Msetnx(_));
-        !self.is_batch() && !self.flushes() && !self.steps.iter().any(|step| is_fixed(&step.op))
+        !self.is_batch() && self.steps.iter().all(|step| step.op.traits().may_be_revised)
     }
 }
 

@@ -194,6 +194,7 @@ pub struct ConsumerContents {
 }
 
 impl GroupOp {
+    #[inline(always)]
     pub(super) fn writes(&self) -> bool {
         use GroupAction::{Check, Consumers, Peek, Pending, SomeConsumers, Summary};
         !matches!(self.action, Check | Summary | Pending { .. } | Consumers | Peek | SomeConsumers { .. })

@@ -150,6 +150,7 @@ impl StreamOp {
         size_of::<StreamId>() + words.iter().map(|word| ELEMENT_OVERHEAD_BYTES + word.len()).sum::<usize>()
     }
 
+    #[inline(always)]
     pub(crate) fn writes(&self) -> bool {
         match self {
             Self::Group(op) => op.writes(),
