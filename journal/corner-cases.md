@@ -100,7 +100,7 @@ A full shard accepts `DEL`, `UNLINK`, `FLUSHALL`, `FLUSHDB`, `EXISTS`, `TYPE`, `
 It accepts the following if they take under 16 KiB of its disk each, where a reply counts twice, and up to 8 MiB a second in all. That is less on disks under 1 GiB, and a request across shards counts as 16 KiB.
 
 - Reads [that are logged](../docs/multicast.md#reads), whose values take no room, or a script that reads a `TTL` in a guarded block.
-- While the disks' reserve has room to spare: `EXPIRE`, `PERSIST`, `GETDEL`, and commands that only remove elements. Also new tokens for any of these, and for `OUTCOME`.
+- While the disks' reserve has room to spare: `EXPIRE`, `PERSIST`, their forms for fields, `GETDEL`, and commands that only remove elements. Also new tokens for any of these, and for `OUTCOME`.
 
 A shard with a disk under 1 GiB refuses any transaction that needs over a sixteenth of that disk.
 
