@@ -58,6 +58,7 @@ pub use session::{Patience, Request, RequestId, Session, SlowScript};
 pub use slow_log::{SLOW_US, SlowLog, SlowRequest};
 pub use subscribers::{Search, Subscribers};
 pub use survey::{ClientAction, ClientFilter, ClientRow, Figures, KeyCount, SessionRow, Survey};
+pub use table::command_name;
 pub use user_load::{USER_COUNTS, UserLoads};
 
 /// A command's arguments, borrowed from the input. The name is not among them.

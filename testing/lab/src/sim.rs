@@ -33,8 +33,11 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["load", "reach_all"])]
     lifetimes: bool,
     /// Have clients speak RESP to real frontends, and give up on their connections, while nodes fail
-    #[arg(long, conflicts_with_all = ["load", "reach_all", "storage", "lifetimes"])]
+    #[arg(long, conflicts_with_all = ["load", "storage", "lifetimes"])]
     sessions: bool,
+    /// With --sessions, cross a few commands with every form and a contended sale, and replay them on a model
+    #[arg(long, requires = "sessions", conflicts_with = "databases")]
+    mix: bool,
     /// Run workers that block on queues, through real frontends
     #[arg(long, conflicts_with_all = ["sessions", "load", "reach_all", "storage", "lifetimes"])]
     queues: bool,
@@ -105,6 +108,7 @@ fn play(seed: u64, args: &Args) -> skein_sim::Run {
     match (args.lifetimes, args.storage) {
         _ if args.queues => skein_sim::run_queues(seed),
         _ if args.holds => skein_sim::run_holds(seed),
+        _ if args.mix => skein_sim::run_mix(seed),
         _ if args.sessions => skein_sim::run_sessions(seed),
         (true, storage) => skein_sim::run_lifetimes(seed, storage),
         (false, true) => skein_sim::run_storage(seed),
@@ -118,6 +122,7 @@ fn play_one(seed: u64, args: &Args) -> anyhow::Result<()> {
         _ if !trace => Ok(play(seed, args)),
         _ if args.queues => skein_sim::trace_queues(seed, &mut out),
         _ if args.holds => skein_sim::trace_holds(seed, &mut out),
+        _ if args.mix => skein_sim::trace_mix(seed, &mut out),
         _ if args.sessions => skein_sim::trace_sessions(args.true_seed(seed), &mut out),
         (true, storage) => skein_sim::trace_lifetimes(args.true_seed(seed), storage, &mut out),
         (false, true) => skein_sim::trace_storage(args.true_seed(seed), &mut out),
@@ -152,6 +157,7 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
         !(storage && skein_sim::STORAGE_RUNS_LEAK),
         "a release build cannot free the memory of many such runs; build with `--profile sim`, or use --seed"
     );
+    ensure!(!(reach_all && args.sessions) || args.mix, "with --sessions, --reach-all needs --mix");
     let expected = args.expect.as_deref().map(read_expected).transpose()?;
     let style = ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} seeds, {eta} left")?;
     let bar = ProgressBar::new(seeds.end - seeds.start).with_style(style);
@@ -172,6 +178,7 @@ fn play_many(seeds: Range<u64>, jobs: NonZeroUsize, args: &Args) -> anyhow::Resu
             (args.resize, "--resize "),
             (storage, "--storage "),
             (args.sessions, "--sessions "),
+            (args.mix, "--mix "),
             (args.queues, "--queues "),
             (args.holds, "--holds "),
             (true, "--trace"),

@@ -161,11 +161,19 @@ pub struct Coverage {
     pub(crate) observations: [u64; Observation::ALL.len()],
     /// By title and name. Empty but in a storage run.
     storage: BTreeMap<&'static str, BTreeMap<String, u64>>,
+    /// The pairs that mixed runs must cross, each with how often they did. Empty in any other.
+    pub(crate) pairs: BTreeMap<(&'static str, &'static str), u64>,
 }
 
 impl Default for Coverage {
     fn default() -> Self {
-        Self { marks: [0; _], faults: [0; _], observations: [0; _], storage: BTreeMap::new() }
+        Self {
+            marks: [0; _],
+            faults: [0; _],
+            observations: [0; _],
+            storage: BTreeMap::new(),
+            pairs: BTreeMap::new(),
+        }
     }
 }
 
@@ -216,8 +224,13 @@ impl Coverage {
         .chain(storage)
     }
 
-    /// The names of all that never came up. Storage runs answer only for the faults, and for what they alone count.
+    /// The names of all that never came up. Storage runs answer only for the faults, and for what they alone count. Mixed runs
+    /// answer only for their pairs.
     pub fn unreached(&self) -> Vec<String> {
+        if !self.pairs.is_empty() {
+            let unreached = self.pairs.iter().filter(|(_, times)| **times == 0);
+            return unreached.map(|((what, how), _)| format!("{what} {how}")).collect();
+        }
         let is_owed = |title| self.storage.is_empty() || title == FAULTS || self.storage.contains_key(title);
         let all = self.groups().filter(|&(title, _)| is_owed(title)).flat_map(|(_, counts)| counts);
         // A run that gets there has broken an invariant.
@@ -231,6 +244,7 @@ impl AddAssign<&Self> for Coverage {
         let own = self.marks.iter_mut().chain(&mut self.faults).chain(&mut self.observations);
         own.zip(other.marks.iter().chain(&other.faults).chain(&other.observations))
             .for_each(|(sum, n)| *sum += n);
+        other.pairs.iter().for_each(|(&pair, times)| *self.pairs.entry(pair).or_default() += times);
         for (title, counts) in &other.storage {
             counts.iter().for_each(|(name, &times)| self.add(title, name.clone(), times));
         }
@@ -247,6 +261,11 @@ impl fmt::Display for Coverage {
                 writeln!(f, "{}", cells.trim_end())?;
             }
         }
-        Ok(())
+        let mut rarest = Vec::from_iter(&self.pairs);
+        rarest.sort_by_key(|(_, times)| **times);
+        if !rarest.is_empty() {
+            writeln!(f, "The rarest of {} pairs, with how often they came up", rarest.len())?;
+        }
+        rarest.iter().take(400).try_for_each(|((what, how), times)| writeln!(f, "{times:>12} {what} {how}"))
     }
 }

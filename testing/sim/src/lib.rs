@@ -43,8 +43,8 @@ pub use liveness::settled::check_settled;
 pub use load::{Family, Report};
 pub use nemesis::{eval, seed_with_databases, seed_with_moves, seed_with_resizing};
 pub use run::{
-    FIRST_COLD_SEED, Run, STORAGE_RUNS_LEAK, run, run_holds, run_lifetimes, run_load, run_queues,
-    run_sessions, run_small_disks, run_storage, trace, trace_holds, trace_lifetimes, trace_queues,
+    FIRST_COLD_SEED, Run, STORAGE_RUNS_LEAK, run, run_holds, run_lifetimes, run_load, run_mix, run_queues,
+    run_sessions, run_small_disks, run_storage, trace, trace_holds, trace_lifetimes, trace_mix, trace_queues,
     trace_sessions, trace_small_disks, trace_storage,
 };
 pub use sweep::{Summary, sweep};

@@ -11,6 +11,7 @@ use crate::coverage::Coverage;
 use crate::load::{Family, Load, Report};
 use crate::nemesis::{AMPLE_MARGIN_BYTES, Disks, Nemesis, Theme};
 use crate::sessions::holds::Holds;
+use crate::sessions::mix::Mix;
 use crate::sessions::queues::Queues;
 use crate::sessions::workload::Workload;
 use crate::world::{TraceLine, World};
@@ -104,6 +105,12 @@ pub fn run_holds(seed: u64) -> Run {
     play(seed, &mut world, |world| holds.play(world))
 }
 
+/// Runs the mixed run of `seed`, which crosses a few commands with every form, around a contended sale.
+pub fn run_mix(seed: u64) -> Run {
+    let (mut world, mix) = Mix::draw(seed);
+    play(seed, &mut world, |world| mix.play(world))
+}
+
 /// Runs `seed`, and writes down its cluster and all that happens to it.
 pub fn trace(seed: u64, out: &mut impl Write) -> io::Result<Run> {
     trace_on(Disks::Model, Theme::Drawn, seed, out)
@@ -140,6 +147,12 @@ pub fn trace_queues(seed: u64, out: &mut impl Write) -> io::Result<Run> {
 pub fn trace_holds(seed: u64, out: &mut impl Write) -> io::Result<Run> {
     let (world, holds) = Holds::draw(seed);
     play_traced(seed, world, 1_000, |world| holds.play(world), out)
+}
+
+/// The same for its mixed run.
+pub fn trace_mix(seed: u64, out: &mut impl Write) -> io::Result<Run> {
+    let (world, mix) = Mix::draw(seed);
+    play_traced(seed, world, 1_000, |world| mix.play(world), out)
 }
 
 fn trace_on(disks: Disks, theme: Theme, seed: u64, out: &mut impl Write) -> io::Result<Run> {

@@ -501,6 +501,18 @@ pub(crate) fn all() -> impl Iterator<Item = (&'static str, &'static Command)> {
     GROUPS.iter().flat_map(|(group, commands)| commands.iter().map(move |command| (*group, command)))
 }
 
+/// The name of the command at this index of the table. The simulator checks as it is compiled that it has a template for each.
+pub const fn command_name(mut index: usize) -> Option<&'static str> {
+    let mut groups = GROUPS;
+    while let [(_, commands), later @ ..] = groups {
+        if index < commands.len() {
+            return Some(commands[index].name);
+        }
+        (index, groups) = (index - commands.len(), later);
+    }
+    None
+}
+
 /// The command called `name`, in any case.
 pub(crate) fn find(name: &[u8]) -> Option<&'static Command> {
     static BY_HASH: LazyLock<[Option<&Command>; PLACES]> = LazyLock::new(|| {

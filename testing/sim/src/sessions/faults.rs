@@ -132,6 +132,26 @@ impl Faults {
         }
     }
 
+    /// The slot moves, or its shard is paused, or loses its leader. None of the `spared` nodes loses its clients.
+    pub fn inject_at_slot(&mut self, slot: u16, spared: &[NodeId], rng: &mut Rng, world: &mut World) {
+        let (shard, for_us) = (world.latest_map().owner(slot), 300_000 + rng.up_to(700_000));
+        let (Some(leader), fault) = (world.leader(shard), rng.index(6)) else { return };
+        world.trace(leader, Topic::Fault, || format!("fault {fault} at slot {slot}, for {for_us} us"));
+        match fault {
+            0 => {
+                let to = any_node(rng, world).shard;
+                world.move_slots(leader, MoveOrder { first: slot, last: slot, to, bytes_per_s: 1 << 30 });
+            }
+            1 => world.transfer_leadership(leader),
+            2 | 3 if self.restarts.is_empty() && !spared.contains(&leader) => {
+                world.crash(leader, 50);
+                self.restarts.push((world.now_us() + for_us, leader));
+            }
+            2 => world.pause(leader, for_us),
+            _ => world.replicas_of(shard).for_each(|node| world.pause(node, for_us)),
+        }
+    }
+
     pub fn restart_due(&mut self, world: &mut World) {
         let now_us = world.now_us();
         self.restarts.extract_if(.., |(at_us, _)| *at_us <= now_us).for_each(|(_, node)| world.start(node));

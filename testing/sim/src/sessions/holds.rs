@@ -358,7 +358,7 @@ impl Holds {
                 Form::Pipeline => Vec::from_iter(replies.iter().zip(reads.chunks(1))),
                 _ => Vec::from_iter(replies.last().map(|reply| (reply, &reads[..]))),
             };
-            for (reply @ Reply { text, at_us }, reads) in answers {
+            for (reply @ Reply { text, at_us, .. }, reads) in answers {
                 if text.starts_with('-') {
                     let is_excused = !self.is_calm() || request.may_be_refused();
                     ensure!(is_excused && !text.starts_with("-ERR"), Liveness, "{request:?} gets {text}");

@@ -5,12 +5,14 @@
 //! - `tcp` is one connection, with the ways in which a client can leave it.
 //! - `frontend` hosts one node's frontend, as a server's thread does.
 //! - `workload` draws clients and faults from a seed, `requests` is what they say, and `audit` checks what the clients were told.
-//! - `queues` is another workload, whose clients block, and `holds` one in which fields of hashes end. All have the same `faults`.
+//! - `queues` is another workload, whose clients block, and `holds` one in which fields of hashes end. `mix` crosses all commands with all
+//!   forms and paths. All have the same `faults`.
 
 mod audit;
 mod faults;
 mod frontend;
 pub(crate) mod holds;
+pub(crate) mod mix;
 pub(crate) mod queues;
 mod requests;
 mod tcp;
@@ -18,6 +20,7 @@ pub(crate) mod workload;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::fmt;
 use std::rc::Rc;
 
 use skein_protocol::NodeId;
@@ -47,18 +50,26 @@ type SharedTcp = Rc<RefCell<Tcp>>;
 pub struct Connection(usize);
 
 /// One reply, as its client has read it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Reply {
     /// Its lines with spaces between them, such as `*2 :1 $2 ok`.
     pub text: String,
+    /// As it came.
+    bytes: Vec<u8>,
     /// When its last byte was read.
     pub at_us: u64,
+}
+
+impl fmt::Debug for Reply {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} at {} us", self.text, self.at_us)
+    }
 }
 
 #[derive(Default)]
 struct Client {
     tcp: SharedTcp,
-    unparsed: String,
+    unparsed: Vec<u8>,
     replies: Vec<Reply>,
 }
 
@@ -99,7 +110,11 @@ impl Sessions {
 
     /// The client writes this.
     pub fn send(&mut self, connection: Connection, input: &str) {
-        self.clients[connection.0].tcp.borrow_mut().unsent_input.extend(input.as_bytes());
+        self.send_bytes(connection, input.as_bytes());
+    }
+
+    fn send_bytes(&mut self, connection: Connection, input: &[u8]) {
+        self.clients[connection.0].tcp.borrow_mut().unsent_input.extend(input);
     }
 
     /// From now on the client reads only once it has sent everything, as many libraries do.
@@ -153,11 +168,12 @@ impl Client {
         if output.is_empty() {
             return;
         }
-        self.unparsed += &String::from_utf8_lossy(&output);
+        self.unparsed.extend(output);
         let mut rest = &self.unparsed[..];
         while let Some(after) = skip_reply(rest) {
-            let text = rest[..rest.len() - after.len()].trim_end().replace("\r\n", " ");
-            self.replies.push(Reply { text, at_us });
+            let bytes = rest[..rest.len() - after.len()].to_vec();
+            let text = String::from_utf8_lossy(&bytes).trim_end().replace("\r\n", " ");
+            self.replies.push(Reply { text, bytes, at_us });
             rest = after;
         }
         self.unparsed = rest.to_owned();
@@ -165,8 +181,9 @@ impl Client {
 }
 
 /// What follows the first RESP2 reply in `output`, if that is complete.
-fn skip_reply(output: &str) -> Option<&str> {
-    let (line, rest) = output.split_once("\r\n")?;
+fn skip_reply(output: &[u8]) -> Option<&[u8]> {
+    let end = output.windows(2).position(|pair| pair == b"\r\n")?;
+    let (line, rest) = (String::from_utf8_lossy(&output[..end]), &output[end + 2..]);
     match (line.get(..1)?, line[1..].parse::<usize>()) {
         ("*", Ok(items)) => (0..items).try_fold(rest, |rest, _| skip_reply(rest)),
         ("$", Ok(bytes)) => rest.get(bytes + 2..),

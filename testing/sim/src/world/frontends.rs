@@ -122,6 +122,7 @@ impl World {
             role = CallRole::Attempt { request: script, has_program: program.is_some(), lapse_us: *lapse_us };
         }
         let ticket = self.record_request(node, transaction, role);
+        self.paths.iter_mut().for_each(|paths| paths.on_attempt(ticket, attempt));
         self.trace(node, Topic::Transaction, || trace::request(ticket, transaction));
         self.input(0, node, Input::Admitted);
         self.admit_prepared(node, ticket, request).then_some(ticket)

@@ -53,6 +53,7 @@ impl World {
             Effect::Send(to, message) => {
                 self.checkers.genuineness.on_send(self.replica_on(node), to, &message)?;
                 self.watch_twin(node, &message);
+                self.paths.iter_mut().for_each(|paths| paths.on_send(&message));
                 self.send(node, to, message);
             }
             Effect::CheckAlive { peer, asked_us } => self.check_alive(node, peer, asked_us),
@@ -265,6 +266,7 @@ impl World {
         for (at, delivery) in deliveries.iter().enumerate() {
             let is_first =
                 self.checkers.on_applied(node, process.store.deliveries, delivery, true_wall_us)?;
+            self.paths.iter_mut().filter(|_| is_first).for_each(|paths| paths.on_delivery(delivery));
             crate::check::plain::check_certified(delivery, &process.store.data)?;
             let writes = self.checkers.verdicts.apply(node, delivery, &mut process.store)?;
             runs.check(&deliveries[at..], &writes, &process.store.data)?;

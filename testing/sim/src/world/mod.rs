@@ -17,6 +17,7 @@ mod memory;
 mod moves;
 mod network;
 mod noise;
+mod paths;
 mod predecessor;
 mod revert;
 mod scripts;
@@ -41,6 +42,7 @@ pub(crate) use self::machine::Machine;
 use self::network::Link;
 pub use self::noise::Hosts;
 pub(crate) use self::noise::Noise;
+pub(crate) use self::paths::{Path, Paths};
 pub use self::revert::MachineImage;
 use self::storage::{HostCall, Storage};
 pub use self::trace::{Topic, TraceLine};
@@ -61,6 +63,8 @@ pub struct World {
     pub(crate) conditions: Conditions,
     /// Only in a fleet run. It overrides the conditions' delays of messages and saves.
     pub(crate) noise: Option<Noise>,
+    /// Only in a mixed run.
+    pub(crate) paths: Option<Paths>,
     pub(crate) rng: Rng,
     pub(crate) machines: Vec<Machine>,
     pub(crate) checkers: Checkers,
@@ -217,6 +221,7 @@ impl World {
             settings,
             conditions,
             noise: None,
+            paths: None,
             rng: Rng::new(seed),
             machines: std::iter::repeat_with(Machine::new).take(count + shards).collect(),
             coverage: if storage.is_some() { Coverage::with_storage() } else { Coverage::default() },
