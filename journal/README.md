@@ -310,6 +310,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Running a cluster on one machine](local-cluster.md)
 - [`skein import`](import.md)
 - [Backups, restores and exports](backups.md)
+- [Backing up beside a shard that is down](tails.md)
 - [Placing replicas on hosts](placement.md)
 - [One budget for clients' memory](client-memory.md)
 - [Who gets in](who-gets-in.md)

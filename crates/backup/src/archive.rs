@@ -7,6 +7,7 @@
 //! runs/RUN/base           its Pieces, if it has taken a base
 //! runs/RUN/rows/SLOT-A-N  the Rows of the piece that begins at that slot
 //! runs/RUN/changes/N      a segment: the Parts of consecutive transactions, and readings
+//! runs/RUN/tails/N        a TailSegment: what single shards have delivered beyond the chain
 //! runs/RUN/outdates/BASE  nothing: the chains on that base are of a history that the cluster had abandoned before this one
 //! finished/RUN-N          nothing: the run has reported this head to its user
 //! index                   the names of those notes
@@ -333,6 +334,7 @@ mod tests {
     #[test]
     fn every_type_is_encoded_as_its_golden_file_says() {
         let formats = skein_golden::Formats::default().stored::<Label>().stored::<Chain>().stored::<Piece>();
+        let formats = formats.stored::<crate::tail::TailSegment>();
         formats.stored::<finished::Index>().only_of_crate("backup").check("tests/golden");
     }
 }

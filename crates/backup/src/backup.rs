@@ -20,6 +20,7 @@ use crate::place::Place;
 use crate::progress::Progress;
 use crate::replay::{self, Cut, Replay};
 use crate::reporter::{Following, Standing, keep_reporting, report};
+use crate::tail::Tails;
 use crate::{finished, upkeep};
 
 /// A segment ends at this size.
@@ -93,11 +94,10 @@ impl Backup {
         place: Place,
         progress: Progress,
     ) -> Result<Self> {
-        let seeds = cluster.config.nodes().map(|(_, node)| &node.http);
-        let source = Source::of(cluster.config.cluster.0, seeds, cluster.credentials.clone()).await?;
+        let nodes = Nodes::new(cluster);
         Ok(Self {
-            nodes: Nodes::new(cluster),
-            source,
+            source: nodes.source().await?,
+            nodes,
             place,
             progress,
             open_for_ms: 0,
@@ -183,6 +183,7 @@ impl Backup {
             Ok(Ok(mark)) => run.finish(mark).await?,
             _ => {
                 self.progress.say("The cluster does not answer, so its last changes may be missing.");
+                run.save_during(sleep(SAVE_EVERY)).await?;
                 run.save_news().await?;
                 run.settle().await?;
             }
@@ -315,6 +316,7 @@ pub(crate) struct Run {
     place: Place,
     progress: Progress,
     reader: Reader,
+    tails: Tails,
     openness: Openness,
     /// What has been read, and is in no segment yet.
     segment: Vec<u8>,
@@ -347,6 +349,7 @@ impl Run {
             place,
             progress,
             reader,
+            tails: Tails::default(),
             openness,
             segment,
             cursor: (cursor, Instant::now()),
@@ -370,7 +373,10 @@ impl Run {
 
     /// Takes in the next batch, within half a second.
     async fn read(&mut self) -> Result<()> {
-        let Batch { commits, cursor, unix_ms, .. } = self.reader.next().await?;
+        let Batch { commits, cursor, unix_ms, .. } = tokio::select! {
+            batch = self.reader.next() => batch?,
+            error = self.tails.read() => bail!(error),
+        };
         for commit in commits {
             if self.mark.is_none_or(|mark| commit.timestamp <= mark) {
                 self.latest_ms = self.latest_ms.max(replay::time_of(&commit.parts));
@@ -411,7 +417,8 @@ impl Run {
     /// Begins to make the chain restorable up to `last`, which is at `to_ms`.
     async fn save(&mut self, last: Timestamp, to_ms: u64) -> Result<()> {
         self.settle().await?;
-        let segment = self.end_segment();
+        self.tails.close_by(last);
+        let (segment, tail) = (self.end_segment(), self.tails.save(&self.place, self.id));
         let Span { from_ms, to_ms: saved_ms } = self.chain.span;
         self.chain.span =
             Span { from_ms: if from_ms == 0 { to_ms } else { from_ms }, to_ms: to_ms.max(saved_ms) };
@@ -427,7 +434,7 @@ impl Run {
             let old = async {
                 if number > HEADS_KEPT { place.delete(&id.head(number - HEADS_KEPT)).await } else { Ok(()) }
             };
-            tokio::try_join!(new, old)?;
+            tokio::try_join!(new, old, tail)?;
             standing.send_modify(|it| (it.saved_ms, it.lacks_base) = (chain.span.to_ms, false));
             Ok(())
         }));
@@ -463,6 +470,9 @@ impl Run {
     async fn save_news(&mut self) -> Result<()> {
         let last = self.cursor.0.timestamp();
         if last <= self.chain.last {
+            self.settle().await?;
+            self.tails.open(&self.reader, last);
+            self.upload = Some(tokio::spawn(self.tails.save(&self.place, self.id)));
             return Ok(());
         }
         match self.openness.restore_since().await {
@@ -500,6 +510,7 @@ impl Run {
     /// The mark has all that was acknowledged by the time of that read, or of its own last transaction. So the later of those is its moment.
     async fn finish(&mut self, mark: Timestamp) -> Result<()> {
         let before_ms = self.read_ms;
+        self.tails.close_by(mark);
         self.add_reading();
         (self.mark, self.cursor.1) = (Some(mark), Instant::now());
         self.read_to(mark).await?;

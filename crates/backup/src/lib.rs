@@ -9,7 +9,7 @@
 //!
 //! | Writing | Stored | Reading |
 //! | --- | --- | --- |
-//! | `backup`, `base`, `reporter` | `archive`, `finished`, `place` | `replay`, `restore`, `tokens`, `export`, `upkeep` |
+//! | `backup`, `base`, `tail`, `reporter` | `archive`, `finished`, `place` | `replay`, `restore`, `tokens`, `export`, `upkeep` |
 
 mod archive;
 mod backup;
@@ -26,6 +26,7 @@ mod reporter;
 mod restore;
 mod run_id;
 mod s3;
+mod tail;
 mod tokens;
 mod transport;
 mod upkeep;

@@ -81,6 +81,11 @@ impl Nodes {
         Ok(status)
     }
 
+    pub async fn source(&self) -> Result<Source> {
+        let seeds = self.cluster.config.nodes().map(|(_, node)| &node.http);
+        Ok(Source::of(self.id(), seeds, self.cluster.credentials.clone()).await?)
+    }
+
     pub async fn link(&self, node: &NodeReport) -> Result<Link> {
         let address = node.http.to_string();
         let connection =
@@ -88,12 +93,11 @@ impl Nodes {
         Ok(Link { node: node.clone(), connection })
     }
 
-    /// The answers of those nodes that give one at once.
+    /// The answers of the nodes that are up. Those have just given their status, and get twice as long as that may take.
     pub async fn ask_all<T>(&self, ask: impl AsyncFn(Link) -> Result<T>) -> Result<Vec<T>> {
-        const TIMEOUT: Duration = Duration::from_secs(1);
         let (status, ask, mut answers) = (self.status().await?, &ask, Vec::new());
         for node in status.nodes().filter(|node| node.status.is_some()) {
-            answers.push(timeout(TIMEOUT, async move { ask(self.link(node).await?).await }));
+            answers.push(timeout(2 * STATUS_TIMEOUT, async move { ask(self.link(node).await?).await }));
         }
         Ok(join_all(answers).await.into_iter().flatten().flatten().collect())
     }

@@ -26,13 +26,13 @@ pub(crate) struct Closed;
 pub(crate) struct Openness {
     nodes: Nodes,
     stage: RestoreStage,
-    /// A restore closes all shards at once. So whichever of one shard's replicas leads can tell, and no silent node need hold up a save.
-    witnesses: Vec<NodeReport>,
+    /// The replicas of each shard that serves. A restore closes all shards at once, so any leader can tell, and no silent node or shard need
+    /// hold up a save.
+    witnesses: Vec<Vec<NodeReport>>,
 }
 
-fn witnesses_in(status: &ClusterStatus) -> Vec<NodeReport> {
-    let shard = status.shards.iter().find(|it| it.is_serving() && !it.is_leaving);
-    shard.map(|it| it.nodes.clone()).unwrap_or_default()
+fn witnesses_in(status: &ClusterStatus) -> Vec<Vec<NodeReport>> {
+    status.shards.iter().filter(|it| it.is_serving() && !it.is_leaving).map(|it| it.nodes.clone()).collect()
 }
 
 impl Openness {
@@ -87,9 +87,12 @@ impl Openness {
         Some(stage_of(&status)).filter(|&stage| stage != RestoreStage::Never || !self.witnesses.is_empty())
     }
 
-    /// The stage of the first that answers as a leader.
+    /// The stage of the first that answers as a leader. Each further shard is asked a little later.
     async fn ask_witnesses(&self) -> Option<RestoreStage> {
-        let mut answers = FuturesUnordered::from_iter(self.witnesses.iter().map(|it| self.once_leading(it)));
+        let mut answers = FuturesUnordered::new();
+        for (place, shard) in (0..).zip(&self.witnesses) {
+            answers.extend(shard.iter().map(|witness| self.once_leading(witness, PAUSE * place)));
+        }
         loop {
             if let Some(stage) = answers.next().await? {
                 return Some(stage);
@@ -97,7 +100,8 @@ impl Openness {
         }
     }
 
-    async fn once_leading(&self, witness: &NodeReport) -> Option<RestoreStage> {
+    async fn once_leading(&self, witness: &NodeReport, delay: Duration) -> Option<RestoreStage> {
+        sleep(delay).await;
         let mut link = self.nodes.link(witness).await.ok()?;
         loop {
             let status: NodeStatus = serde_json::from_str(&link.get("/status?brief").await.ok()?).ok()?;

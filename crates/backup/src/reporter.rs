@@ -59,7 +59,7 @@ impl Standing {
         let reason = match self.delays.first_key_value() {
             _ if age(self.saved_ms) < BEHIND_AFTER => return None,
             Some((shard, why)) => {
-                format!("no shard's writes can be saved while shard {shard} sends nothing ({why})")
+                format!("only the other shards' writes are saved while shard {shard} sends nothing ({why})")
             }
             None if self.lacks_base => "it needs a new base".to_owned(),
             None if self.read_ms > self.saved_ms + BEHIND_AFTER.as_millis() as u64 / 2 => {

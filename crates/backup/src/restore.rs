@@ -10,7 +10,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use skein_client::{Command, Connection};
 use skein_cluster::{ClusterStatus, NodeReport, RemoteCluster};
 use skein_data::{Control, Moment, RestoreStage, SLOTS, ShardId, Space, Write};
 use skein_format::PieceFrame;
@@ -18,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::archive::{Archive, Chain, Piece};
-use crate::nodes::{Link, Nodes, PATIENCE, Patience};
+use crate::nodes::{Link, Nodes, Patience};
 use crate::place::Place;
 use crate::progress::Progress;
 use crate::replay::{Cut, Fills, Owners, Replay};
@@ -59,7 +58,8 @@ impl Restore {
         }
         archive.unreadable.values().for_each(|error| progress.say(&format!("Passing over this: {error:#}")));
         let replay =
-            Replay::checked(place, chain, until_ms.map_or(Cut::At(chain.last), Cut::Until), &progress).await;
+            Replay::checked(place, chain, until_ms.map_or(Cut::Beyond(chain.last), Cut::Until), &progress)
+                .await;
         let replay =
             replay.map_err(|error| anyhow!("{error:#}{}", archive.offers(|it| it.base() != chain.base())))?;
         if let Some(lead) = replay.clock_leads.excessive().map(humantime::format_duration) {
@@ -169,7 +169,8 @@ impl Target {
     async fn claim(&mut self, moment: Moment) -> Result<()> {
         // This spares a cluster that is in use even the pause.
         if stage_of(&self.status) == RestoreStage::Never && !self.nodes.cluster.config.awaits_restore {
-            ensure!(!self.shows_a_key().await?, IS_USED);
+            let mark = self.nodes.source().await?.mark().await?;
+            ensure!(!self.has_rows(mark.counter).await?, IS_USED);
         }
         let close = Control::restore(self.shards(), RestoreStage::Closed, 0);
         let closed = Sender::new(&self.nodes).commit(&close).await?;
@@ -185,18 +186,8 @@ impl Target {
         self.status.shards.iter().map(|shard| shard.id).collect()
     }
 
-    async fn shows_a_key(&self) -> Result<bool> {
-        let ask = async || {
-            let address = leader(&self.nodes, self.shards()[0]).await?.client.to_string();
-            let mut connection =
-                Connection::open_as(&address, self.nodes.cluster.credentials.as_ref()).await?;
-            Ok(connection.call(&[Command::new("RANDOMKEY")]).await?.into_value()?.is_some())
-        };
-        persist(async || tokio::time::timeout(PATIENCE, ask()).await?).await
-    }
-
-    /// Whether any slot has a key or a token. What deleted keys have left does no harm.
-    async fn has_rows(&self, closed: u64) -> Result<bool> {
+    /// Whether any slot has a key or a token, once it has all changes up to this counter. What deleted keys have left does no harm.
+    async fn has_rows(&self, counter: u64) -> Result<bool> {
         let counts = |(key, _): &Write| matches!(key.space, Space::Data | Space::Token);
         let mut first = 0;
         while first < SLOTS {
@@ -204,7 +195,7 @@ impl Target {
             let end_of_empty_piece = async || {
                 let mut piece = self
                     .nodes
-                    .piece(&leader(&self.nodes, shard).await?, [first, last], closed, false)
+                    .piece(&leader(&self.nodes, shard).await?, [first, last], counter, false)
                     .await?;
                 loop {
                     match piece.next().await? {

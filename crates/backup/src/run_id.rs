@@ -60,6 +60,14 @@ impl RunId {
         format!("{}/rows/{slot:05}-{attempt}-{number}", self.folder())
     }
 
+    pub fn tails(self) -> String {
+        self.folder() + "/tails"
+    }
+
+    pub fn tail(self, number: u32) -> String {
+        format!("{}/{number:08}", self.tails())
+    }
+
     pub fn segment(self, number: u32) -> String {
         format!("{}/changes/{number:08}", self.folder())
     }

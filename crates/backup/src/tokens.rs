@@ -6,11 +6,10 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use skein_data::{Key, Record, Space};
 
-use crate::nodes::{Link, Nodes};
-use crate::progress::now_ms;
+use crate::nodes::{Link, Nodes, Patience};
 
 /// One wrong clock must not hold up a recovery for longer.
 const MAX_WAIT: Duration = Duration::from_secs(60);
@@ -51,7 +50,22 @@ impl ClockLeads {
 pub(crate) async fn cluster_time_ms(nodes: &Nodes) -> Result<u64> {
     let ask =
         async |mut link: Link| Ok(link.get(&format!("/backup/{}/time", nodes.id())).await?.parse::<u64>()?);
-    let mut times = nodes.ask_all(ask).await?;
+    let mut patience = Patience::default();
+    loop {
+        let count = nodes.status().await?.nodes().count();
+        match median_of_most(nodes.ask_all(ask).await?, count) {
+            Some(time_ms) => return Ok(time_ms),
+            None => patience.bear(anyhow!("most nodes do not tell their time")).await?,
+        }
+    }
+}
+
+fn median_of_most(mut times: Vec<u64>, nodes: usize) -> Option<u64> {
     times.sort_unstable();
-    Ok(times.get(times.len() / 2).copied().unwrap_or_else(now_ms))
+    (times.len() > nodes / 2).then(|| times[times.len() / 2])
+}
+
+#[test]
+fn the_only_node_that_answers_in_time_does_not_set_the_floor() {
+    assert_eq!([vec![9_000], vec![9_000, 5, 6]].map(|times| median_of_most(times, 3)), [None, Some(6)]);
 }

@@ -27,7 +27,7 @@ impl Place {
         archive.unreadable.pop_last().map_or(Ok(()), |(_, error)| Err(error))?;
         archive.choose(None)?;
         for chain in archive.longest() {
-            Replay::checked(self, chain, Cut::At(chain.last), progress).await?;
+            Replay::checked(self, chain, Cut::Beyond(chain.last), progress).await?;
         }
         Ok(spans(&archive))
     }
@@ -40,7 +40,9 @@ impl Place {
             return Ok((0, spans(&archive)));
         }
         let latest = archive.choose(None)?;
-        Replay::checked(self, latest, Cut::At(latest.last), progress).await.context("nothing was deleted")?;
+        Replay::checked(self, latest, Cut::Beyond(latest.last), progress)
+            .await
+            .context("nothing was deleted")?;
         for run in plan.bases.union(&plan.runs) {
             self.note(&run.closing()).await?;
         }

@@ -110,6 +110,7 @@ struct Applier<'a> {
     records: Option<OriginTag>,
     /// So are its [traces](Delivery::trace).
     has_receipts: bool,
+    notes_reads: bool,
     force_apply: &'a ForceApply,
     jobs: &'a mpsc::Receiver<Job>,
     /// Jobs that were taken from `jobs` in the search for a snapshot. They come first.
@@ -135,6 +136,7 @@ pub(super) fn run(
         recorder,
         records: None,
         has_receipts: false,
+        notes_reads: false,
         force_apply,
         jobs,
         deferred: VecDeque::new(),
@@ -180,6 +182,7 @@ impl Applier<'_> {
             Job::Apply(index, deliveries, stretch) => {
                 self.records = stretch.as_ref().map(|stretch| stretch.origin);
                 self.has_receipts = stretch.as_ref().is_some_and(|stretch| stretch.has_receipts);
+                self.notes_reads = stretch.as_ref().is_some_and(|stretch| stretch.notes_reads);
                 self.recorder.begin(stretch.as_deref());
                 let (node, was_dirty) = (&self.store.node, self.writer.dirty_bytes() > self.dirty_bytes);
                 node.state().transactions_applied.fetch_add(deliveries.len() as u64, Relaxed);
@@ -306,6 +309,9 @@ impl Applier<'_> {
                             .or_else(|| self.has_receipts.then(|| delivery.trace(part))?);
                         if let Some(change) = change.as_mut().filter(|_| !batch.gave_up.get()) {
                             change.restores |= change.flip.is_some() && delivery.proposed.origin != origin;
+                            if self.notes_reads {
+                                change.note_reads(part);
+                            }
                             self.recorder.add(change);
                         }
                     }

@@ -51,4 +51,7 @@ pub struct Stretch {
     /// Its [receipts](skein_data::Change::receipt) are recorded too, as they are from level 3. A frame's head says so after all else.
     #[serde(skip)]
     pub has_receipts: bool,
+    /// The host is to [note what its changes have read](skein_data::Change::note_reads), as it does from level 5.
+    #[serde(skip)]
+    pub notes_reads: bool,
 }

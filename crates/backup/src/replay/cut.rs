@@ -33,6 +33,8 @@ pub(crate) fn time_of(parts: &[(ShardId, Change)]) -> u64 {
 pub(crate) enum Cut {
     /// At this timestamp.
     At(Timestamp),
+    /// At this timestamp, which is the chain's last, and with what can be kept of its [tail](crate::tail).
+    Beyond(Timestamp),
     /// Before each shard's first transaction that came after this Unix time.
     Until(u64),
 }
@@ -52,7 +54,7 @@ impl Cut {
     fn has(self, parts: &Parts) -> bool {
         match self {
             // A restore that is resumed names only its last transaction.
-            Self::At(last) => is_reading(parts) || parts[0].1.timestamp <= last,
+            Self::At(last) | Self::Beyond(last) => is_reading(parts) || parts[0].1.timestamp <= last,
             Self::Until(ms) => time_of(parts) <= ms,
         }
     }
@@ -82,12 +84,14 @@ impl Cutter {
             _ if is_reading(parts) => {}
             false => self.ended.extend(parts.iter().map(|(shard, _)| shard)),
             true if self.ended.is_empty() => self.last = timestamp,
-            true => {
-                let seed = self.last.counter ^ u64::from(timestamp.shard);
-                self.last.counter = 1 << 63 | xxh3_64_with_seed(&timestamp.counter.to_le_bytes(), seed);
-            }
+            true => self.take_after_gap(timestamp),
         }
         takes
+    }
+
+    pub fn take_after_gap(&mut self, timestamp: Timestamp) {
+        let seed = self.last.counter ^ u64::from(timestamp.shard);
+        self.last.counter = 1 << 63 | xxh3_64_with_seed(&timestamp.counter.to_le_bytes(), seed);
     }
 
     /// What it has taken, as [`Moment::last`](skein_data::Moment::last).

@@ -5,6 +5,9 @@
 mod cut;
 mod fills;
 mod rows;
+mod sieve;
+#[cfg(test)]
+mod sieve_tests;
 mod sorter;
 mod spill;
 #[cfg(test)]
@@ -12,7 +15,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use skein_data::{Moment, SLOTS};
 
@@ -20,10 +23,12 @@ use self::cut::Cutter;
 pub(crate) use self::cut::{Cut, time_of};
 pub(crate) use self::fills::{Fills, Owners};
 pub(crate) use self::rows::PieceRows;
+use self::sieve::Sieve;
 use self::sorter::Sorter;
 use crate::archive::{Chain, Parts, Piece, is_reading};
 use crate::place::Place;
 use crate::progress::Progress;
+use crate::tail::{self, TailSegment};
 use crate::tokens::ClockLeads;
 
 /// How many segments are fetched and decoded ahead.
@@ -72,10 +77,21 @@ impl Replay {
                 if is_reading(parts) { sorter.add_reading(parts) } else { sorter.add(parts)? }
             }
         }
+        let moment_ms = match cut {
+            Cut::At(_) => chain.span.to_ms,
+            Cut::Until(ms) => ms,
+            Cut::Beyond(_) => {
+                let keep = |parts: &Parts| {
+                    cutter.take_after_gap(parts[0].1.timestamp);
+                    sorter.add(parts)
+                };
+                sift_tail(place, chain, progress, keep).await?
+            }
+        };
         Ok(Arc::new(Self {
             moment: Moment { run: chain.base().0, last: cutter.last() },
             pieces,
-            clock_leads: ClockLeads::at(if let Cut::Until(ms) = cut { ms } else { chain.span.to_ms }),
+            clock_leads: ClockLeads::at(moment_ms),
             place: place.clone(),
             sorter,
         }))
@@ -90,4 +106,27 @@ impl Replay {
     pub fn token_floor_ms(&self) -> u64 {
         self.pieces.iter().map(|piece| piece.source.token_floor_ms).max().unwrap_or(0)
     }
+}
+
+/// Passes on what can be kept of a chain's tail, and tells the user. Returns the latest time in that or the chain.
+async fn sift_tail(
+    place: &Place,
+    chain: &Chain,
+    progress: &Progress,
+    keep: impl FnMut(&Parts) -> Result<()>,
+) -> Result<u64> {
+    let (mut sieve, mut slowest) = (Sieve::new(chain.last, sieve::WINDOW, keep), Default::default());
+    let advice = format!("--until {} restores the last moment of all shards", chain.span.to_ms);
+    let advise = |error| anyhow!("{error:#}; {advice}");
+    let names = stream::iter(tail::beyond(place, chain).await.map_err(advise)?);
+    let mut segments = names.map(async |name| place.get::<TailSegment>(&name).await).buffered(SEGMENTS_AHEAD);
+    while let Some(segment) = segments.try_next().await.map_err(advise)? {
+        slowest = segment.slowest;
+        sieve.add(segment.changes)?;
+    }
+    let tally = sieve.finish()?;
+    if let Some(report) = tally.report(chain.span.to_ms, slowest) {
+        progress.say(&format!("{report}\n  {advice}, without any of these."));
+    }
+    Ok(tally.kept_ms.max(chain.span.to_ms))
 }

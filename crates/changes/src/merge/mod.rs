@@ -11,6 +11,7 @@
 //!    [receipt](Change::receipt). Receipts do not come out, and have no say in which shards are read.
 //! 6. A shard that is not read must have changed nothing. Otherwise it has slots by a flip that their former owner has lost: see [`bystanders`].
 
+mod ahead;
 mod bystanders;
 #[cfg(test)]
 mod lost_moves;

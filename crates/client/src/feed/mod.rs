@@ -38,5 +38,5 @@ pub use skein_data::{Edit, EditOp};
 
 pub use self::error::FeedError;
 pub use self::event::{Event, Feed, Text};
-pub use self::reader::{Batch, Reader};
+pub use self::reader::{Batch, Reader, ReaderAhead};
 pub use self::source::Source;

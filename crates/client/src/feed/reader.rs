@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::{Method, StatusCode};
 use skein_changes::{Commit, Cursor, ENOUGH_BYTES, Frame, Lineage, Merge, Reach, Sign, Stretch, Want};
-use skein_data::{ShardId, ShardTime};
+use skein_data::{Change, ShardId, ShardTime};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -77,19 +77,20 @@ impl Reader {
     pub(super) fn new(nodes: Arc<Nodes>, name: Arc<str>, cursor: Cursor) -> Self {
         let failure = (cursor.cluster() != nodes.directory().cluster).then_some(FeedError::OtherCluster);
         let shared = Arc::new(Shared { nodes, name, position: 0.into(), latest: 0.into() });
-        let (pollers, watchers, polls, delays, times, dating, cursor_ms) = Default::default();
-        Self {
-            shared,
-            merge: Merge::new(cursor),
-            pollers,
-            watchers,
-            polls,
-            delays,
-            times,
-            dating,
-            cursor_ms,
-            failure,
-        }
+        Self { failure, ..Self::of(shared, Merge::new(cursor)) }
+    }
+
+    fn of(shared: Arc<Shared>, merge: Merge) -> Self {
+        let (pollers, watchers, polls, delays, times, dating, cursor_ms, failure) = Default::default();
+        Self { shared, merge, pollers, watchers, polls, delays, times, dating, cursor_ms, failure }
+    }
+
+    /// A second reader from this one's cursor, which waits for no shard. There is none before all shards have answered.
+    pub fn ahead(&self) -> Option<ReaderAhead> {
+        let Shared { nodes, name, position, .. } = &*self.shared;
+        let position = position.load(Relaxed).into();
+        let shared = Shared { nodes: nodes.clone(), name: name.clone(), position, latest: 0.into() };
+        Some(ReaderAhead(Self { times: self.times.clone(), ..Self::of(shared.into(), self.merge.ahead()?) }))
     }
 
     /// The next transactions, or none if half a second has passed. Nothing is lost if the call is dropped. An error is final.
@@ -131,6 +132,11 @@ impl Reader {
     }
 
     fn start_polls(&mut self) {
+        self.poll_shards();
+        self.poll_bystanders();
+    }
+
+    fn poll_shards(&mut self) {
         for (shard, want) in self.merge.wants() {
             let idle =
                 self.pollers.entry(shard).or_insert_with(|| Some(Poller::new(self.shared.clone(), shard)));
@@ -143,6 +149,9 @@ impl Reader {
                 });
             }
         }
+    }
+
+    fn poll_bystanders(&mut self) {
         let Shared { nodes, name, position, .. } = &*self.shared;
         self.merge.know(0..nodes.directory().shards);
         // If one is a bystander again some day, its silence counts from then.
@@ -213,6 +222,30 @@ impl Reader {
         }
         self.shared.latest.store(self.merge.latest(), Relaxed);
         Ok(())
+    }
+}
+
+/// Reads each shard's changes as they come, without [merging](Merge::drain) them.
+#[derive(Debug)]
+pub struct ReaderAhead(Reader);
+
+impl ReaderAhead {
+    /// The next changes and receipts, which may be none. Nothing is lost if the call is dropped. An error is final.
+    pub async fn next(&mut self) -> Result<Vec<(ShardId, Change)>, FeedError> {
+        let Self(reader) = self;
+        reader.poll_shards();
+        let polled = reader.polls.join_next().await.map(|it| it.expect("a poll does not panic"));
+        if let Some(Polled::Shard(poller, answer, result)) = polled {
+            reader.take_answer(poller, answer, true).and(result)?;
+            // It has no cursor to date.
+            reader.dating = Dating::default();
+        }
+        Ok(reader.merge.drain().collect())
+    }
+
+    /// How far each shard has got.
+    pub fn times(&self) -> &BTreeMap<ShardId, ShardTime> {
+        &self.0.times
     }
 }
 

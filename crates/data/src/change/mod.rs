@@ -5,6 +5,7 @@
 
 mod commands;
 mod edits;
+mod footprint;
 mod groups;
 mod pending;
 pub(crate) mod rerun;
@@ -44,7 +45,7 @@ pub struct Change {
     /// What it has done to keys, in order.
     #[serde(with = "selects")]
     pub edits: Vec<Edit>,
-    /// The writes that do not follow from the edits. The last may be no row, and name [the transaction's shards](Self::shards).
+    /// The writes that do not follow from the edits. The last two may be no rows, but [its reads](Self::note_reads) and [its shards](Self::shards).
     writes: Vec<Write>,
 }
 
@@ -206,6 +207,7 @@ impl Change {
 
     /// Leaves only what a restricted user may read. A flush of all databases has also emptied that user's.
     pub fn restrict_to(&mut self, acl: &Acl) {
+        self.forget_reads();
         self.edits.retain(|edit| acl.databases.contains(edit.database) && acl.shows_row(&edit.whole_key()));
         self.writes.retain(|(key, _)| acl.shows_row(key));
     }

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use skein_data::{Ownership, ShardState};
+use skein_data::{Level, Ownership, ShardState};
 
 use super::{Entry, Env, Scheduler, TxnTable};
 use crate::context::Context;
@@ -97,7 +97,7 @@ impl Recording {
         (next.origin, next.now_ms, next.unix_ms) =
             (cx.origin(), table.window.now_ms, table.window.time().unix_ms());
         next.token_floor_ms = table.window.floor_ms.max(state.token_floor_ms);
-        next.has_receipts = true;
+        (next.has_receipts, next.notes_reads) = (true, cx.settings.level >= Level::FIXES);
         self.last = next;
         Some(Box::new(next))
     }

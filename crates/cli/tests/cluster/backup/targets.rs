@@ -80,6 +80,19 @@ fn a_cluster_with_a_key_or_only_a_token_is_left_as_it_is() {
 }
 
 #[test]
+fn a_cluster_that_uses_only_a_numbered_database_is_never_closed() {
+    let (cluster, place) = (Cluster::start(2), Place::folder());
+    succeeds(&mut place.backup(&cluster, ""));
+    let (token, key) = (dated("ONCE cancel"), "SET job 1");
+    for commands in [&["SELECT 15", key][..], &["SELECT 15", "MULTI", &token, "DEL job", "EXEC"]] {
+        assert!(!matches!(cluster.ask("s0a", commands), Reply::Error(_)));
+        fails_saying(&mut place.restore_into(cluster.local.dir(), ""), "has data");
+        let status = cluster.wait_until(|_| true);
+        assert!(status.nodes().flat_map(|it| &it.status).all(|it| it.restore == RestoreStage::Never));
+    }
+}
+
+#[test]
 fn a_folder_from_before_a_restore_does_not_start() {
     let (cluster, place) = (Cluster::start(1), Place::folder());
     assert_eq!(cluster.ask("s0a", &["SET seat ada"]), ok());

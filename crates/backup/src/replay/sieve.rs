@@ -1,0 +1,155 @@
+//! Which transactions of a [tail](crate::tail) a restore keeps.
+//!
+//! One is kept if each of its shards has recorded it, and none of its parts has used a key that an earlier one has written which is not kept.
+//! Nothing that the tail lacks altogether can matter: a shard delivers conflicting transactions in order, and the tail has its log without a gap.
+//! So the transactions that are kept would have done the same without the others.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use anyhow::Result;
+use skein_data::{Change, EditOp, ShardId, Timestamp};
+
+use super::cut::time_of;
+use crate::archive::Parts;
+use crate::progress::Time;
+
+/// At least so many transactions can wait for their other parts. Beyond that the earliest are left out, which bounds the memory.
+pub(super) const WINDOW: usize = 250_000;
+
+/// How many keys a report names.
+const NAMED_KEYS: usize = 20;
+
+/// The writes of transactions that are not kept, or not yet.
+#[derive(Default)]
+struct Lacking {
+    keys: HashSet<u32>,
+    /// The shards with any of them.
+    shards: BTreeSet<ShardId>,
+    /// Those on which any key may be among them.
+    whole_shards: BTreeSet<ShardId>,
+}
+
+impl Lacking {
+    fn add(&mut self, parts: &Parts) {
+        for (shard, change) in parts.iter().filter(|(_, change)| !change.is_receipt()) {
+            self.shards.insert(*shard);
+            match change.written() {
+                Some(keys) => self.keys.extend(keys),
+                None => _ = self.whole_shards.insert(*shard),
+            }
+        }
+    }
+
+    fn may_matter_to(&self, parts: &Parts) -> bool {
+        parts.iter().any(|(shard, change)| match change.used() {
+            Some(mut keys) => self.whole_shards.contains(shard) || keys.any(|key| self.keys.contains(&key)),
+            None => self.shards.contains(shard),
+        })
+    }
+}
+
+/// Whether these are all the parts of one transaction, in order.
+fn is_whole(parts: &Parts) -> bool {
+    let names_all = |it: &Change| it.shards().is_some_and(|named| named.eq(parts.iter().map(|it| it.0)));
+    parts.iter().all(|(_, change)| !change.restores && names_all(change))
+}
+
+/// What has become of a tail's transactions.
+#[derive(Debug, Default)]
+pub(super) struct Tally {
+    pub kept: u64,
+    /// The time of the latest of those.
+    pub kept_ms: u64,
+    /// Those that one of their shards has not recorded.
+    incomplete: u64,
+    dependent: u64,
+    /// Some keys that the two kinds have written.
+    keys: BTreeSet<String>,
+}
+
+impl Tally {
+    fn leave_out(&mut self, parts: &Parts) {
+        if parts.iter().any(|(_, change)| !change.is_receipt()) {
+            *(if is_whole(parts) { &mut self.dependent } else { &mut self.incomplete }) += 1;
+        }
+        for edit in parts.iter().flat_map(|(_, change)| &change.edits).filter(|it| it.op != EditOp::Flush) {
+            if self.keys.len() < NAMED_KEYS {
+                self.keys.insert(format!("{:?}", edit.whole_key()));
+            }
+        }
+    }
+
+    /// The same for the user, given the last moment of all shards, and how far the slowest was read.
+    pub fn report(&self, whole_ms: u64, (shard, read_ms): (ShardId, u64)) -> Option<String> {
+        let Self { kept, incomplete, dependent, keys, .. } = self;
+        let [read, until] = [read_ms, self.kept_ms].map(|ms| ms.saturating_sub(whole_ms) as f64 / 1e3);
+        let whole = Time(whole_ms);
+        let mut text = format!(
+            "The backup's last moment of all shards is {whole}. It lacks whatever shard {shard} did over {read:.1} s later.\n  \
+             Later transactions that are kept: {kept}, of the next {until:.1} s\n  \
+             Left out, because one shard's part is missing: {incomplete}\n  \
+             Left out, because they may depend on those: {dependent}"
+        );
+        if !keys.is_empty() {
+            text += &format!("\n  Among their keys: {}", Vec::from_iter(keys.iter().cloned()).join(", "));
+        }
+        (kept + incomplete + dependent > 0).then_some(text)
+    }
+}
+
+/// Is shown a tail's segments in order, and passes on what is kept. Conflicting transactions come in the order of their timestamps.
+pub(super) struct Sieve<Keep> {
+    /// The chain has the transactions up to this one.
+    last: Timestamp,
+    window: usize,
+    waiting: BTreeMap<Timestamp, Parts>,
+    left_out: Lacking,
+    tally: Tally,
+    keep: Keep,
+}
+
+impl<Keep: FnMut(&Parts) -> Result<()>> Sieve<Keep> {
+    pub fn new(last: Timestamp, window: usize, keep: Keep) -> Self {
+        let (waiting, left_out, tally) = Default::default();
+        Self { last, window, waiting, left_out, tally, keep }
+    }
+
+    pub fn add(&mut self, segment: Parts) -> Result<()> {
+        for (shard, change) in segment.into_iter().filter(|(_, change)| change.timestamp > self.last) {
+            let parts = self.waiting.entry(change.timestamp).or_insert_with(|| Vec::with_capacity(1));
+            if let Err(at) = parts.binary_search_by_key(&shard, |(shard, _)| *shard) {
+                parts.insert(at, (shard, change));
+            }
+        }
+        if self.waiting.len() > 2 * self.window { self.sift(self.window) } else { Ok(()) }
+    }
+
+    pub fn finish(mut self) -> Result<Tally> {
+        self.sift(0).map(|()| self.tally)
+    }
+
+    /// Keeps what it can, and lets at most `room` others go on waiting.
+    fn sift(&mut self, room: usize) -> Result<()> {
+        let mut undecided = Lacking::default();
+        for (timestamp, mut parts) in std::mem::take(&mut self.waiting) {
+            if !is_whole(&parts) || self.left_out.may_matter_to(&parts) || undecided.may_matter_to(&parts) {
+                undecided.add(&parts);
+                self.waiting.insert(timestamp, parts);
+                continue;
+            }
+            parts.retain(|(_, change)| !change.is_receipt());
+            if !parts.is_empty() {
+                (self.keep)(&parts)?;
+                self.tally.kept += 1;
+                self.tally.kept_ms = self.tally.kept_ms.max(time_of(&parts));
+            }
+        }
+        while self.waiting.len() > room
+            && let Some((_, parts)) = self.waiting.pop_first()
+        {
+            self.left_out.add(&parts);
+            self.tally.leave_out(&parts);
+        }
+        Ok(())
+    }
+}

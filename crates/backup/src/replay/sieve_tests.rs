@@ -1,0 +1,133 @@
+//! Random transactions on three shards, of whose logs a tail has only the beginnings.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use skein_data::{
+    Blob, Change, EditOp, Key, MapStore, Op, Part, Records, ShardId, Step, Timestamp, TokenWindow,
+    apply_alone,
+};
+
+use super::sieve::Sieve;
+use crate::archive::Parts;
+
+const SHARDS: ShardId = 3;
+
+/// A shard, and the number of one of its keys.
+type Name = (ShardId, u8);
+
+fn key((shard, number): Name) -> Key {
+    Key::data(format!("{shard}:{number}"))
+}
+
+#[derive(Default)]
+struct Model {
+    store: Records,
+    logs: [Parts; SHARDS as usize],
+    /// For each transaction, the last writer of each key that it has used, and the keys that it has written.
+    uses: BTreeMap<u64, (Vec<u64>, Vec<Name>)>,
+    writers: BTreeMap<Name, u64>,
+    lacks_reads: bool,
+}
+
+impl Model {
+    /// Each key is written if it comes with true, and else read. Transactions are numbered from 1.
+    fn run(&mut self, keys: &[(Name, bool)]) {
+        let counter = self.uses.len() as u64 + 1;
+        let (timestamp, window) = (Timestamp { counter, shard: 0 }, TokenWindow::default());
+        let shards = Vec::from_iter((0..SHARDS).filter(|&it| keys.iter().any(|((of, _), _)| *of == it)));
+        for &shard in &shards {
+            let step = |(position, &(name, writes)): (u32, _)| {
+                let op = if writes { Op::Set(counter.to_string().into()) } else { Op::Get };
+                Step { position, key: key(name), op }
+            };
+            let steps = (0..).zip(keys).filter(|(_, ((of, _), _))| *of == shard).map(step).collect();
+            let part = Part { steps, ..Part::default() };
+            let applied = apply_alone(&part, window, timestamp, &self.store);
+            let made =
+                Change::of(&part, (window, timestamp), &[applied.verdict], &applied.writes, &self.store);
+            self.store.write(applied.writes);
+            let mut change = made.map_or(Change::receipt(timestamp, &shards), |mut change| {
+                change.index = counter;
+                change.name_shards(&shards);
+                change
+            });
+            if !self.lacks_reads {
+                change.note_reads(&part);
+            }
+            self.logs[usize::from(shard)].push((shard, change));
+        }
+        let sources = keys.iter().filter_map(|(name, _)| self.writers.get(name).copied()).collect();
+        let written = Vec::from_iter(keys.iter().filter(|(_, writes)| *writes).map(|(name, _)| *name));
+        self.writers.extend(written.iter().map(|&name| (name, counter)));
+        self.uses.insert(counter, (sources, written));
+    }
+
+    /// What is kept if the logs come in random pieces, in the order in which it is passed on.
+    fn sift(&self, window: usize, rng: &mut Rng) -> Vec<Parts> {
+        let (mut kept, mut logs) = (Vec::new(), self.logs.each_ref().map(|log| log.iter().cloned()));
+        let keep = |parts: &Parts| {
+            kept.push(parts.clone());
+            Ok(())
+        };
+        let mut sieve = Sieve::new(Timestamp::default(), window, keep);
+        while logs.iter().any(|log| log.len() > 0) {
+            sieve.add(logs[rng.usize(..logs.len())].by_ref().take(rng.usize(..8)).collect()).unwrap();
+        }
+        sieve.finish().unwrap();
+        kept
+    }
+
+    fn kept(&self, window: usize, rng: &mut Rng) -> Vec<u64> {
+        self.sift(window, rng).iter().map(|parts| parts[0].1.timestamp.counter).collect()
+    }
+}
+
+#[test]
+fn what_has_read_or_overwritten_a_half_is_left_out_and_the_rest_is_kept() {
+    for (lacks_reads, expected) in [(false, &[2, 5, 7][..]), (true, &[2])] {
+        let (mut model, [seat, other, copy, fare]) =
+            (Model { lacks_reads, ..Model::default() }, [0, 1, 2, 3].map(|number| (0, number)));
+        let (far_copy, far, wallet) = ((1, 0), (1, 1), (2, 0));
+        model.run(&[(seat, true), (wallet, true)]);
+        model.run(&[(far, true)]);
+        model.run(&[(seat, false), (far_copy, true)]);
+        model.run(&[(far_copy, false), (copy, true)]);
+        model.run(&[(other, true), (far, false)]);
+        model.run(&[(wallet, false), (fare, true)]);
+        model.run(&[(other, true)]);
+        model.run(&[(seat, true)]);
+        model.logs[2].clear();
+        assert_eq!(model.kept(100, &mut Rng::with_seed(1)), expected);
+    }
+}
+
+#[test]
+fn all_that_is_kept_is_whole_and_has_seen_only_what_is_kept() {
+    let (mut all_kept, mut all_left_out) = (0, 0);
+    for seed in 0..400 {
+        let mut rng = Rng::with_seed(seed);
+        let mut model = Model { lacks_reads: seed % 5 == 0, ..Model::default() };
+        for _ in 0..100 {
+            let count = rng.usize(1..4);
+            model.run(&Vec::from_iter((0..count).map(|_| ((rng.u16(..SHARDS), rng.u8(..20)), rng.bool()))));
+        }
+        let whole = Vec::from_iter(model.uses.iter().filter(|(_, it)| !it.1.is_empty()).map(|(at, _)| *at));
+        assert_eq!(model.kept(100, &mut rng), whole);
+        model.logs.iter_mut().for_each(|log| log.truncate(rng.usize(10..90)));
+        let mut store = BTreeMap::<Blob, u64>::new();
+        let kept = model.sift([2, 10, 100][seed as usize % 3], &mut rng);
+        let numbers = Vec::from_iter(kept.iter().map(|parts| parts[0].1.timestamp.counter));
+        for (parts, number) in kept.iter().zip(&numbers) {
+            let (sources, written) = &model.uses[number];
+            assert!(sources.iter().all(|source| numbers.contains(source)), "{seed}: {number} lacks a source");
+            for edit in parts.iter().flat_map(|(_, change)| &change.edits) {
+                assert!(matches!(edit.op, EditOp::Set { .. }));
+                assert!(store.insert(edit.key.clone(), *number) <= Some(*number), "{seed}: out of order");
+            }
+            assert!(written.iter().all(|&name| store.get(&key(name).name) == Some(number)), "{seed}: a half");
+        }
+        (all_kept, all_left_out) = (all_kept + kept.len(), all_left_out + whole.len() - kept.len());
+    }
+    assert!(all_kept > 4_000 && all_left_out > 4_000, "{all_kept} and {all_left_out}");
+}
