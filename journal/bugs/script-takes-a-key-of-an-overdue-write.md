@@ -21,4 +21,4 @@ The reverse was possible too: an overdue script could take a key that a later re
 
 ## Test
 
-`a_script_takes_no_key_of_an_overdue_write_in_its_turn` and `an_overdue_script_takes_no_key_that_a_read_has_found_unchanged`, in `testing/sim/tests/sim/late_writes/deadlines.rs`.
+`a_script_takes_no_key_of_an_overdue_write_in_its_turn` and `an_overdue_script_takes_no_further_key`, in `testing/sim/tests/sim/late_writes/deadlines.rs`.

@@ -187,8 +187,9 @@ fn a_write_that_is_proposed_at_the_last_moment_is_overdue_at_its_deadline() -> T
 
 #[test]
 fn a_write_that_is_proposed_at_the_last_moment_is_overdue_at_the_next_leader() -> TestResult {
-    for deaf_us in (0..40 * MS).step_by(2_000) {
+    for (deaf_us, before_ms) in (0..8 * MS).step_by(1_000).flat_map(|it| [(it, 80), (it, 89), (it, 91)]) {
         let (mut cluster, asked_us) = propose_at_the_last_moment(deaf_us)?;
+        cluster.run(before_ms * MS)?;
         cluster.world.transfer_leadership(node("s0a")?);
         overwrite(&mut cluster, asked_us)?;
     }
@@ -219,9 +220,16 @@ fn distance_gives_an_inherited_write_no_more_time() -> TestResult {
 fn a_change_to_a_far_leader_gives_a_write_no_more_time() -> TestResult {
     for held_ms in (2_010..2_080).step_by(20) {
         let mut cluster = sites(3, FAR_MS)?;
+        // They still count from when the links were short.
+        for name in ["s0b", "s0c"] {
+            cluster.world.crash(node(name)?, 0);
+            cluster.world.start(node(name)?);
+            cluster.run(5 * SECOND_US)?;
+        }
         cluster.call("s2a", "set x0 first")?;
         cluster.world.transfer_leadership(node("s0a")?);
         cluster.run(200 * MS)?;
+        cluster.world.pause(node("s0a")?, 5 * SECOND_US);
         let asked_us = cluster.world.now_us();
         hold(&mut cluster, "s2a", "s0", held_ms * MS);
         cluster.ask("s2a", "set x0 old")?;
@@ -285,27 +293,25 @@ fn a_script_takes_no_key_of_an_overdue_write_in_its_turn() -> TestResult {
     })
 }
 
-#[test]
-fn an_overdue_script_takes_no_key_that_a_read_has_found_unchanged() -> TestResult {
+/// A script waits for a write that changes its choice of key, while the whole cluster is paused. Returns whether it then takes that key.
+fn takes_key_after_pause(paused_us: u64) -> TestResult<bool> {
     let mut cluster = TestCluster::new(settings(3))?;
-    cluster.call("s2a", "set x0 first, set x1 first")?;
-    hold(&mut cluster, "s1", "s0", 3 * SECOND_US + 10 * MS);
-    let token = skein_data::Token {
-        key: skein_data::Key::token(cluster.key("order0")?.name),
-        sent_ms: None,
-        purpose: skein_data::TokenUse::Once { fingerprint: 1 },
-    };
-    cluster.ask_under(Some(token), "s2a", "append n0 a, append n1 a")?;
+    cluster.call("s2a", "set x0 first")?;
+    ["s0b", "s0c"].into_iter().for_each(|from| hold(&mut cluster, from, "s0a", 8 * MS));
+    cluster.ask("s2a", "append n0 a")?;
     cluster.run(2 * MS)?;
     cluster.eval("s0a", CHOOSE_KEY, &["n0", "x0", "y0"].map(String::from))?;
     cluster.run(2 * MS)?;
-    cluster.world.nodes().for_each(|it| cluster.world.pause(it, 3 * SECOND_US));
-    cluster.run(3 * SECOND_US + MS)?;
-    let found = cluster.call("s0a", "get x0")?;
-    let before = cluster.lines.len();
-    cluster.run(SECOND_US)?;
-    let has_taken = cluster.lines[before..].iter().any(|line| line.text == "(ScriptTookKeys)");
-    ensure(!has_taken, (found, "that it has taken x0"))
+    cluster.world.nodes().for_each(|it| cluster.world.pause(it, paused_us));
+    cluster.run(paused_us + SECOND_US)?;
+    Ok(cluster.lines.iter().any(|line| line.text == "(ScriptTookKeys)"))
+}
+
+/// A later request may have used that key.
+#[test]
+fn an_overdue_script_takes_no_further_key() -> TestResult {
+    let found = [takes_key_after_pause(SECOND_US)?, takes_key_after_pause(3 * SECOND_US)?];
+    ensure(found == [true, false], found)
 }
 
 /// Writes of two keys keep coming, while links stall, nodes pause and leaders change for about as long as the deadline. Returns how many commit.
