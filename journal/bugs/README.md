@@ -409,6 +409,11 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [Hundreds of blocking pops had their pipeline's later writes refused](blocking-pops-split-a-pipeline.md)
 - [A script with many short rounds was refused for ever](brief-runs-do-not-count-as-a-scripts-time.md)
 - [A BullMQ queue stopped for good once 1,000 jobs were due](bullmq-batch-passes-the-limit-on-operations.md)
+- [BullMQ never recovered the jobs of dead workers](bullmq-never-recovers-stalled-jobs.md)
+- [BullMQ failed every good job after a backlog](bullmq-backlog-passes-a-scripts-limits.md)
+- [RQ's scheduler stopped for good once 600 jobs were due](rq-scheduler-passes-a-blocks-limit.md)
+- [A year's HyperLogLogs could not be counted](many-hyperloglogs-cannot-be-counted.md)
+- [A script of exactly 10,000 keys was rejected](scripts-reply-counted-as-a-key.md)
 - [A leader stayed on a host that withheld half of its time](leader-stays-on-the-worst-host.md)
 - [An overloaded leader lost its carriers, and every other shard asked it again](overloaded-leader-loses-its-carriers.md)
 - [An overload of cold reads can close connections](cold-overload-leaves-bookings-unanswered.md)

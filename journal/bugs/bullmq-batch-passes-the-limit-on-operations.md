@@ -17,7 +17,7 @@ A leader may run a script again, so this needs level 3.
 
 ## Test
 
-`from_level_3_a_script_is_bound_by_its_cost_and_not_by_a_count_of_operations` in `crates/commands/tests/session/stamps.rs`.
+`at_level_4_a_script_is_bound_by_its_cost_and_not_by_a_count_of_operations` in `crates/commands/tests/session/stamps.rs`.
 
 ## Cost
 
@@ -26,4 +26,4 @@ The largest script has about six times as many operations, and takes its leader 
 ## A script with too many keys held up its shard
 
 A model testing limits found that `EXPIRE` on 22,000 keys made a bystander wait 0.29 to 0.39 s. A key takes a leader far longer than a further step on it. So a script may have no more keys than a block, which is 10,000. With 9,000 the wait was 0.10 to 0.19 s, in a debug build.
-`a_script_has_no_more_keys_than_a_block` in `crates/commands/tests/session/scripts.rs` tests that.
+`at_level_4_a_script_has_no_more_keys_than_a_block` in `crates/commands/tests/session/scripts.rs` tests that. Level 5 has [other limits](../large-scripts.md).

@@ -105,12 +105,23 @@ pub(crate) enum Error {
     )]
     TransactionTooLarge,
     #[error(
+        "ERR transaction is too large: the limit is {} operations, with each field of a hash; split it",
+        skein_data::limits::MAX_STEPS_WITH_REPEATS
+    )]
+    TooManyRepeats,
+    #[error(
         "ERR transaction is too large: a script may have {MAX_STEPS} keys, {MAX_TRANSACTION_BYTES} bytes of keys and \
          values, and {} bytes with {} more for each operation; split it",
         skein_data::script::Recorder::MAX_COST_BYTES,
         skein_data::limits::RECORD_COST_BYTES
     )]
     ScriptHasTooManySteps,
+    #[error(
+        "ERR transaction is too large: a script may have {} operations, and {MAX_TRANSACTION_BYTES} bytes of keys and \
+         values; split it",
+        skein_data::limits::MAX_SCRIPT_OPERATIONS
+    )]
+    ScriptHasTooManyOperations,
     #[error(
         "ERR reply is too large: the limit is {MAX_OUTPUT_BYTES} bytes; read fewer keys at once, or use HSCAN"
     )]
@@ -156,6 +167,11 @@ pub(crate) enum Error {
         Recorder::MAX_COST_BYTES
     )]
     ScriptTooExpensive,
+    #[error(
+        "ERR script is too expensive: the limit is a cost of {} bytes; split it",
+        Recorder::MAX_LARGE_COST_BYTES
+    )]
+    LargeScriptTooExpensive,
     #[error("ERR script reads too much, or in too many rounds; declare its keys, or split it")]
     ScriptReadsTooMuch,
     #[error("ERR call {call} of the script failed: {}", cause.to_string().trim_start_matches("ERR "))]

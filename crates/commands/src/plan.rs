@@ -2,7 +2,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 
-use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
+use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_STEPS_WITH_REPEATS, MAX_TRANSACTION_BYTES};
 use skein_data::{
     Blob, Database, Key, Level, Op, Output, ShardId, SlotMap, Space, Step, StreamId, Token, TokenUse,
     Transaction, parse_integer,
@@ -31,6 +31,10 @@ pub(crate) struct Plan {
     /// A command is missing, since the node could not tell whether its level is active.
     pub is_incomplete: bool,
     payload_bytes: usize,
+    /// How many steps have the key of the one before.
+    repeats: usize,
+    /// The positions of its calls leave room for no more than [`MAX_STEPS`] steps.
+    has_script: bool,
     skipped_positions: usize,
     shared_positions: usize,
     /// Set for a script's calls, which must draw the same elements when the script is run again.
@@ -83,7 +87,7 @@ impl Plan {
     /// Clears the plan for a script's next call.
     pub fn start_call(&mut self) {
         self.transaction.steps.clear();
-        self.payload_bytes = 0;
+        (self.payload_bytes, self.repeats) = (0, 0);
     }
 
     /// A resend may have committed at a higher level, so it must not get an error that passes for its outcome.
@@ -149,6 +153,9 @@ impl Plan {
     }
 
     pub fn push_key(&mut self, key: Key, op: Op) -> Result<(), Error> {
+        self.has_script |= matches!(op, Op::Eval(_));
+        let is_repeat = self.steps().last().is_some_and(|last| last.key == key);
+        self.repeats += usize::from(is_repeat);
         self.reserve(1, key.name.len() + op.payload_bytes())?;
         // Most commands have one step, and thousands may wait in a pipeline.
         if self.transaction.steps.capacity() == 0 {
@@ -160,10 +167,12 @@ impl Plan {
 
     /// Counts steps and bytes against the transaction's limits, or fails if they do not fit.
     pub fn reserve(&mut self, steps: usize, bytes: usize) -> Result<(), Error> {
-        if self.steps().len() + self.skipped_positions + steps > MAX_STEPS
-            || self.payload_bytes + bytes > MAX_TRANSACTION_BYTES
-        {
+        let steps = self.steps().len() + self.skipped_positions + steps;
+        let most_steps = if self.has_script { MAX_STEPS } else { MAX_STEPS + self.repeats };
+        if steps > most_steps || self.payload_bytes + bytes > MAX_TRANSACTION_BYTES {
             return Err(Error::TransactionTooLarge);
+        } else if steps > MAX_STEPS_WITH_REPEATS {
+            return Err(Error::TooManyRepeats);
         }
         self.payload_bytes += bytes;
         Ok(())

@@ -66,6 +66,11 @@ impl Eval {
         !self.is_procedure && !self.is_merged
     }
 
+    /// Whether it may be a [large](crate::Tariff::Large) script.
+    pub fn may_be_large(&self) -> bool {
+        self.is_bound_by_cost() && self.level >= Level::FIXES
+    }
+
     /// The [cost](crate::Cost) that takes about as long as this many steps of the interpreter.
     pub const fn work_bytes(steps: u64) -> u64 {
         4 * steps

@@ -11,6 +11,12 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 pub const MAX_STREAM_ENTRY_BYTES: usize = 2 * MAX_VALUE_BYTES;
 /// The most operations in one transaction, watched keys included.
 pub const MAX_STEPS: usize = 10_000;
+/// The same without scripts, if the operations that directly follow one on the same key are left out of that count. A key takes
+/// a leader far longer than a further step on it, such as one more field of an `HSET`.
+pub const MAX_STEPS_WITH_REPEATS: usize = 50_000;
+/// The most operations of a script, from level 5 on. The checks of their results do not count. A leader runs them all in one
+/// turn, which must stay under 250 ms. No vote depends on this; see `journal/large-scripts.md`.
+pub const MAX_SCRIPT_OPERATIONS: usize = 70_000;
 /// The most bytes of keys and values in one transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 8 << 20;
 /// The most bytes of keys and values that a part may have while its shard's disks are full.
@@ -24,6 +30,7 @@ pub const ELEMENT_OVERHEAD_BYTES: usize = 32;
 /// The most that a transaction may [cost](crate::Cost) on one shard. Only running it shows that, so it is the one limit
 /// besides the outputs' that shards check.
 pub const MAX_COST_BYTES: u64 = 32 << 20;
+pub(crate) const MAX_SCRIPT_COST_BYTES: u64 = MAX_COST_BYTES / 2;
 /// A shard runs no further member of a batch once the earlier ones have cost this much.
 pub const MAX_BATCH_COST_BYTES: u64 = 2 << 20;
 /// The most members of a batch that has scripts.

@@ -92,6 +92,8 @@ pub enum Op {
     /// As [`Expiry`](Self::Expiry), for the hash's field with this name. It needs level 4. Both `Limit` and `Persist` output -2 if there is no such
     /// field. `Limit` outputs 2 if it has deleted the field, and `Persist` -1 if there was no deadline.
     FieldExpiry(SeededFieldOp),
+    /// Gives its part the [large tariff](crate::Tariff::Large). Its key only says which shard. It needs level 5. No output.
+    Large,
 }
 
 impl Op {
@@ -177,7 +179,7 @@ impl Op {
             }
             Self::Flush | Self::FlushDatabase | Self::Walk(_) | Self::Control(_) | Self::Token(_) => None,
             Self::Eval(_) | Self::Expect(_) | Self::Return(_) | Self::Fail(_) | Self::ReadTime => None,
-            Self::Name(_) | Self::Publish(_) | Self::Listing(_) | Self::Headcount(_) => None,
+            Self::Name(_) | Self::Publish(_) | Self::Listing(_) | Self::Headcount(_) | Self::Large => None,
         }
     }
 
@@ -201,6 +203,7 @@ impl Op {
             Self::String(op) => op.payload_bytes(),
             Self::Msetnx(op) => op.value().map_or(0, |value| value.len()),
             Self::Get | Self::GetIfString | Self::Exists | Self::Length | Self::Type | Self::Version => 0,
+            Self::Large => 0,
             Self::Delete | Self::Increment(_) | Self::Add(_) | Self::Inspect(_) | Self::Missed(_) => 0,
             Self::Flush | Self::FlushDatabase | Self::Walk(_) | Self::Token(_) => 0,
             Self::Expect(_) | Self::ReadTime => 0,

@@ -21,7 +21,7 @@ pub enum Subject {
     Token,
     /// Only the database in which a script begins. No shard is sent such a step.
     Script,
-    /// Only a shard. The step adds something to the previous one.
+    /// Only a shard. The step adds something to the previous one, or to its part.
     Previous,
     /// Only a shard. The step says how a script has ended.
     Ending,
@@ -273,6 +273,7 @@ impl Op {
             Self::Missed(_) => T { is_silent: true, looks_up: true, moves_value: true, ..T::INQUIRY },
             Self::Expect(_) => T { needs_only_records: true, ..T::NOTE },
             Self::Name(_) => T { is_observed: false, needs_only_records: true, ..T::NOTE },
+            Self::Large => T { is_observed: false, outputs_value: false, moves_value: false, ..T::NOTE },
             Self::Return(_) => T { subject: Subject::Ending, is_silent: false, ..T::NOTE },
             Self::Fail(_) => T { subject: Subject::Ending, ..T::NOTE },
             Self::ReadTime => T { subject: Subject::Ending, shows_shard: true, ..T::NOTE },

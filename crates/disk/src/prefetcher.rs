@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use skein_data::limits::{CHEAP_COST_BYTES, MAX_COST_BYTES, RECORD_COST_BYTES};
-use skein_data::{Cost, Key, Record, Space, Step, View};
+use skein_data::{Budget, Cost, Key, Record, Space, Step, View};
 use skein_env::mpsc;
 use skein_env::sync::Mutex;
 use skein_env::thread;
@@ -218,6 +218,7 @@ fn run_bulk(store: &Store, queue: &Mutex<mpsc::Receiver<(u64, Bulk)>>, wait_us: 
 /// damaged at `until_us`.
 fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
     let (mut cost, mut seen, mut is_intact) = (Cost::default(), HashMap::<Key, Option<Record>>::new(), true);
+    let limit_bytes = share.tariff().budget(Budget::FULL).limit_bytes;
     let mut look = |key: &Key| {
         cost.records += 1;
         let mut read = || {
@@ -235,7 +236,7 @@ fn fetch_expensive(store: &Store, share: &PreparedPart, until_us: u64) -> bool {
             Space::Page => read(),
             _ => seen.entry(key.clone()).or_insert_with(read).clone(),
         };
-        (is_intact && cost.total_bytes() <= MAX_COST_BYTES).then_some(record)
+        (is_intact && cost.total_bytes() <= limit_bytes).then_some(record)
     };
     let looks_up = |steps: &[Step]| {
         store.prefetch(&mut steps.iter().filter_map(Step::lookup));

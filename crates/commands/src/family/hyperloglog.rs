@@ -14,11 +14,19 @@ pub fn pfadd(plan: &mut Plan, args: Args) -> Planned {
     one(plan, args, StringOp::AddToSketch(Sketch::of(args[1..].iter().copied())), Shape::First)
 }
 
+/// Reading a string is charged enough to merge it too.
 fn read_union(data: &mut Access, keys: Args) -> Result<Sketch, Error> {
-    keys.iter().try_fold(Sketch::default(), |union, key| {
-        let Output::String(string) = data.read(key, Op::Get)? else { return Ok(union) };
-        let union = union.with_string(&string)?;
-        data.charge(8 * union.size() as u64).map(|()| union)
+    /// For one pass over all registers.
+    const PASS_BYTES: u64 = 8 << 10;
+    data.charge(PASS_BYTES)?;
+    let mut keys = keys.iter();
+    Sketch::union(|| {
+        for key in keys.by_ref() {
+            if let Output::String(string) = data.read(key, Op::Get)? {
+                return Ok(Some(string));
+            }
+        }
+        Ok(None)
     })
 }
 

@@ -48,7 +48,7 @@ fn fill_set(memory: &mut Memory, key: &str, thousands: usize) {
 
 const COSTLY_CALL: &str = "local words = {}
     for i = 0, 3899 do words[2 * i + 1], words[2 * i + 2] = i, ('0'):rep(1000 - #tostring(i)) .. i end
-    return redis.call('ZADD', '{a}', unpack(words))";
+    return redis.call('ZADD', ('{a}'):rep(1000), unpack(words))";
 
 #[test]
 fn a_first_call_that_is_too_expensive_is_an_error() {
@@ -61,7 +61,7 @@ fn a_first_call_that_is_too_expensive_is_an_error() {
 #[test]
 fn a_call_that_is_too_expensive_only_on_a_guess_is_no_error() {
     let mut memory = Memory::default();
-    ask(&mut memory, &["SET", "{a}", "a string"]);
+    ask(&mut memory, &["SET", &"{a}".repeat(1000), "a string"]);
     let reply = eval(&mut memory, COSTLY_CALL);
     assert!(reply.starts_with("-WRONGTYPE"), "{reply}");
 }

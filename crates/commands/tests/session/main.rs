@@ -1,6 +1,7 @@
 //! Sessions, driven through their public interface against a database in memory.
 
 mod audit;
+mod backlogs;
 mod batches;
 mod blocking;
 mod bounds;

@@ -10,10 +10,12 @@ use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
 use skein_commands::{
     ClientRow, Member, NodeInfo, Request, RequestId, Session, Subscribers, Survey, UserLoads,
 };
-use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_TRANSACTION_BYTES};
+use skein_data::limits::{
+    MAX_KEY_BYTES, MAX_SCRIPT_OPERATIONS, MAX_STEPS, MAX_STEPS_WITH_REPEATS, MAX_TRANSACTION_BYTES,
+};
 use skein_data::{
-    Acl, Answer, Database, Due, Key, MapStore, Output, Permissions, Record, Records, RetryReason, Rights,
-    ShardId, SlotMap, Space, Timestamp, TokenWindow, Transaction, Value, apply, certify,
+    Acl, Answer, Database, Due, Key, Level, MapStore, Output, Permissions, Record, Records, RetryReason,
+    Rights, ShardId, SlotMap, Space, Timestamp, TokenWindow, Transaction, Value, apply, certify,
 };
 
 #[derive(Default)]
@@ -64,7 +66,7 @@ impl Memory {
     }
 
     fn run_with(&mut self, transaction: Transaction, quotas: &[u32]) -> Result<Answer, &'static str> {
-        assert_within_limits(&transaction);
+        assert_within_limits(&transaction, self.level.unwrap_or(Level::NEWEST));
         self.transactions += 1;
         self.steps += transaction.steps.len();
         let mut parts = transaction.clone().split(self.slot_map());
@@ -129,7 +131,7 @@ impl Memory {
     }
 }
 
-fn assert_within_limits(Transaction { steps, token }: &Transaction) {
+fn assert_within_limits(Transaction { steps, token }: &Transaction, level: Level) {
     assert!(token.is_some() || !steps.is_empty(), "an empty transaction left the session");
     let is_of_procedure = |position: u32| position.trailing_ones() >= 14 + 2 * (position >> 31);
     // A run that has reached the limit still says so, and whether it has read the time.
@@ -138,14 +140,25 @@ fn assert_within_limits(Transaction { steps, token }: &Transaction) {
         .filter(|it| !matches!(it.op, skein_data::Op::Fail(_) | skein_data::Op::ReadTime))
         .filter(|it| !(is_of_procedure(it.position) && matches!(it.op, skein_data::Op::Expect(_))));
     assert!(steps.iter().all(|step| step.key.name.len() <= MAX_KEY_BYTES));
+    let has_procedure = steps.iter().any(|step| is_of_procedure(step.position));
+    let is_of_run = steps.iter().any(|step| !step.op.uses_key());
+    if level >= Level::FIXES && is_of_run && !has_procedure {
+        let keys =
+            Vec::from_iter(steps.iter().filter(|step| step.op.uses_key()).map(|step| step.key.name.len()));
+        let bytes =
+            keys.iter().sum::<usize>() + steps.iter().map(|step| step.op.payload_bytes()).sum::<usize>();
+        return assert!(keys.len() <= MAX_SCRIPT_OPERATIONS && bytes <= MAX_TRANSACTION_BYTES);
+    }
     let bytes: usize = steps.iter().map(|step| step.key.name.len() + step.op.payload_bytes()).sum();
     assert!(bytes <= MAX_TRANSACTION_BYTES);
+    if !is_of_run {
+        let keys = steps.chunk_by(|step, next| step.key == next.key).count();
+        return assert!(keys <= MAX_STEPS && steps.len() <= MAX_STEPS_WITH_REPEATS);
+    }
     // A script's steps are bound by their cost instead.
     let cost_bytes =
         (steps.len() - steps.len().min(2)) as u64 * skein_data::limits::RECORD_COST_BYTES + bytes as u64;
-    let is_affordable = steps.iter().any(skein_data::script::is_ending)
-        && !steps.iter().any(|step| is_of_procedure(step.position))
-        && cost_bytes <= skein_data::script::Recorder::MAX_COST_BYTES;
+    let is_affordable = !has_procedure && cost_bytes <= skein_data::script::Recorder::MAX_COST_BYTES;
     assert!(is_affordable || (steps.len() <= 2 * MAX_STEPS && counted.count() <= MAX_STEPS));
 }
 

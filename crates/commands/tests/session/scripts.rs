@@ -215,13 +215,14 @@ fn a_long_script_names_the_first_call_that_is_at_fault() {
 }
 
 #[test]
-fn a_script_has_no_more_keys_than_a_block() {
+fn at_level_4_a_script_has_no_more_keys_than_a_block() {
     for (keys, start) in
         [(9_900, ":1"), (10_100, "-ERR transaction is too large: a script may have 10000 keys")]
     {
         let script =
             format!("for n = 1, 20000 do redis.call('EXPIRE', '{{a}}' .. n % {keys}, 9) end return 1");
-        let reply = eval(&mut Memory::default(), &script);
+        let reply =
+            eval(&mut Memory { level: Some(skein_data::Level::DATABASES), ..Memory::default() }, &script);
         assert!(reply.starts_with(start), "{reply}");
     }
 }

@@ -115,12 +115,12 @@ fn a_round_trip_that_was_measured_in_a_stall_gives_no_script_an_error() {
 }
 
 #[test]
-fn a_script_is_bound_by_its_cost_and_not_by_a_count_of_operations() {
+fn at_level_4_a_script_is_bound_by_its_cost_and_not_by_a_count_of_operations() {
     let script = "for n = 1, ARGV[1] do redis.call('HSET', 'job' .. n % 1000, n % 9, 1) end return 1";
     for (calls, start) in [("25000", ":1"), ("40000", "-ERR trans")] {
         let mut session = Session::new(1);
         session.receive(&encode(&["EVAL", script, "0", calls]));
-        Memory::default().serve(&mut session);
+        Memory { level: Some(skein_data::Level::DATABASES), ..Memory::default() }.serve(&mut session);
         let reply = String::from_utf8_lossy(session.output());
         assert!(reply.starts_with(start), "{calls} calls: {reply}");
     }

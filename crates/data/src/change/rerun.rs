@@ -65,6 +65,7 @@ pub(crate) fn executor_for<'a>(
 ) -> Executor<'a> {
     let budget = Budget { limit_bytes: u64::MAX, allowance_bytes: u64::MAX };
     let mut executor = Executor::new(view, timestamp, window.time(), budget);
+    executor.tariff = part.tariff();
     executor.guess_check.is_whole = part.output_quota_bytes.is_none();
     executor
 }

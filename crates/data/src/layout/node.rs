@@ -164,6 +164,25 @@ impl Node {
         self.entries.size_bytes()
     }
 
+    /// The size of the items at `places`.
+    #[inline]
+    pub(crate) fn size_in(&self, places: Range<usize>) -> usize {
+        self.entries.size_in(places)
+    }
+
+    /// For a leaf of a list: false only if the item is not `element`, and is not a prefix of it that has `prefix_bytes`. It decodes nothing.
+    #[inline(always)]
+    pub(crate) fn may_hold(&self, at: usize, element: &[u8], prefix_bytes: usize) -> bool {
+        let (size_bytes, encoded) = self.entries.glance(at);
+        let inline_bytes = size_bytes - ENTRY_BYTES;
+        if inline_bytes == prefix_bytes {
+            return element.len() >= prefix_bytes;
+        }
+        // A whole element is followed by two zeros, for no overflow record and no child.
+        inline_bytes == element.len()
+            && (element.is_empty() || encoded[encoded.len() - 3] == element[element.len() - 1])
+    }
+
     /// Puts `entries` in the place of those at `places`.
     pub(crate) fn splice<'a>(
         &mut self,

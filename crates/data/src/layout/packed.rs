@@ -86,6 +86,19 @@ impl PackedList {
         at.checked_sub(1).map_or(0, |before| self.marks[before].end as usize)
     }
 
+    /// The sum of the sizes of the entries at `places`.
+    #[inline]
+    pub fn size_in(&self, places: Range<usize>) -> usize {
+        self.marks[places].iter().map(|mark| mark.size_bytes as usize).sum()
+    }
+
+    /// An entry's size, and the encoding of the list up to that entry's end.
+    #[inline(always)]
+    pub fn glance(&self, at: usize) -> (usize, &[u8]) {
+        let Mark { end, size_bytes, .. } = self.marks[at];
+        (size_bytes as usize, &self.bytes[..end as usize])
+    }
+
     #[inline(always)]
     pub fn get<'a, E: PackedEntry<'a>>(&'a self, at: usize) -> E {
         E::read(&mut Input(&self.bytes[self.start(at)..])).expect("the list has an entry there")

@@ -103,6 +103,18 @@ impl Sketch {
         Self::default().with(ranks)
     }
 
+    /// The union of the strings that `next` gives until it has no more. Its work grows only with their sizes.
+    pub fn union<E: From<StepError>>(mut next: impl FnMut() -> Result<Option<Blob>, E>) -> Result<Self, E> {
+        let mut ranks = vec![0; REGISTERS];
+        while let Some(string) = next()? {
+            // A corrupt string can run past the last register.
+            visit(&string, |register, rank| {
+                ranks.get_mut(usize::from(register)).into_iter().for_each(|old| *old = rank.max(*old));
+            })?;
+        }
+        Ok(Self((0..).zip(ranks).filter(|(_, rank)| *rank > 0).collect()))
+    }
+
     /// The union with what this string holds.
     pub fn with_string(self, string: &[u8]) -> Result<Self, StepError> {
         let mut ranks = Vec::new();

@@ -16,6 +16,7 @@ mod scratch;
 mod seeds;
 mod steps;
 mod streams;
+mod tariffs;
 mod tokens;
 mod traits;
 mod uneven_pages;

@@ -31,6 +31,7 @@ fn samples() -> Vec<Op> {
     ops.extend([Op::Guard, Op::Require, Op::RequireBefore].map(|op| op(Condition::Exists)));
     ops.extend([Op::Flush, Op::FlushDatabase, Op::ReadTime, Op::Return(Output::Nil), Op::Name("n".into())]);
     ops.extend([HashOp::All, HashOp::Set("f".into(), "1".into()), HashOp::Delete("f".into())].map(Op::from));
+    ops.push(Op::Large);
     ops.extend(on_deadlines().flat_map(|op| [op.clone().into(), op.on_field("f".into())]));
     ops
 }

@@ -219,6 +219,10 @@ impl<'a> Model<'a> {
             Err(Failure::Stopped) if self.pttl_slots.len() > 1 && self.position >= self.apart_from => {
                 Err(Blob::from(TWO_CLOCKS))
             }
+            Err(Failure::Stopped) if eval.level >= skein_data::Level::FIXES => Err(Blob::from(format!(
+                "ERR script is too expensive: the limit is a cost of {} bytes; split it",
+                Recorder::MAX_LARGE_COST_BYTES
+            ))),
             Err(Failure::Stopped) => Err(Blob::from(format!(
                 "ERR script is too expensive: the limit is {} bytes of keys and values read and written; split it",
                 Recorder::MAX_COST_BYTES

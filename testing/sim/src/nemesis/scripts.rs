@@ -159,7 +159,7 @@ const RARE_WRITERS: &[Source] = &[
         "if ARGV[2] % 2 == 0 and redis.call('GET', KEYS[1]) then return redis.call('APPEND', KEYS[#KEYS], ARGV[1]) end
          local words, tail = {}, ('.'):rep(1000)
          for i = 1, 3900 do words[2 * i - 1], words[2 * i] = i, i .. tail end
-         return redis.call('ZADD', KEYS[1] .. '!', unpack(words))",
+         return redis.call('ZADD', KEYS[1] .. ('!'):rep(3000), unpack(words))",
     ),
     // Some runs are too long for an event loop.
     (

@@ -59,7 +59,7 @@ fn a_script_on_slow_links_survives_a_conflict() -> TestResult {
 fn a_script_that_reads_more_than_an_answer_holds_can_read_a_lifetime() -> TestResult {
     let source = "local left = redis.call('PTTL', KEYS[1])
         for i = 2, #KEYS do redis.call('STRLEN', KEYS[i]) end return left";
-    for count in [10, 20] {
+    for count in [10, 20, 60] {
         let (mut cluster, mut keys) = (with_seat(1)?, vec!["seat0".to_owned()]);
         for number in 1..=count {
             keys.push(format!("large{number}-0"));
@@ -69,8 +69,8 @@ fn a_script_that_reads_more_than_an_answer_holds_can_read_a_lifetime() -> TestRe
         let script = cluster.eval("s1b", source, &keys)?;
         cluster.run(5 * SECOND_US)?;
         match cluster.world.reply(script) {
-            Some(Ok(Answer::Committed(_))) if count == 10 => {}
-            Some(Ok(Answer::ScriptFailed(_))) if count == 20 => {}
+            Some(Ok(Answer::Committed(_))) if count <= 20 => {}
+            Some(Ok(Answer::ScriptFailed(_))) if count == 60 => {}
             other => ensure(false, (count, other))?,
         }
     }

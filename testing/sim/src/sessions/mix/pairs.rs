@@ -62,6 +62,7 @@ operations! {
     "FlushDatabase": (Op::FlushDatabase, _),
     "Name": (Op::Name(_), _),
     "FieldExpiry": (Op::FieldExpiry(_), _),
+    "Large": (Op::Large, _),
 }
 
 /// The operations that cannot take these paths, and why. A run fails if one does.
@@ -71,6 +72,7 @@ const IMPOSSIBLE: &[(&[&str], &[Path], &str)] = {
     const SCRIPTED: &[Path] = &[AsSent, RunAgain, Decided, Revised, Lent, Shared, InTurn, Joint];
     &[
         (&["RequireBefore", "Msetnx"], Path::ALL, "only old logs have it"),
+        (&["Large"], Path::ALL, "only a slow script has it, and only the nemesis sends those"),
         (&["Eval"], Path::ALL, "a run replaces it before anything is sent"),
         (&["Walk", "Control"], SCRIPTED, "it is the only step of its transaction"),
         (&["Version", "Missed"], SCRIPTED, "it belongs to a WATCH or a woken XREAD, which no block or script can have"),

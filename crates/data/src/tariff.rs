@@ -1,0 +1,109 @@
+//! The two ways in which a part is charged. Votes depend on every number here, so none may change.
+
+use std::collections::BTreeSet;
+
+use crate::{Budget, Cost, Key, Op, Part, SlotMap, Space, Step, Transaction};
+
+/// Under the usual tariff, a record larger than this is read from the view, and paid for, only once.
+const REREAD_BYTES: u64 = 512;
+
+/// What a part pays for its work, and how much it may spend.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Tariff {
+    /// Every read and write of a record has a fixed cost besides its size, and a search pays for the size of all that it passes.
+    #[default]
+    Usual,
+    /// For a part with an [`Op::Large`], which may cost twice as much. Writes cost more, so it can write no more than any other.
+    ///
+    /// It pays for each record once. Reading a key has no fixed cost, since the [limit on operations](crate::limits::MAX_SCRIPT_OPERATIONS) bounds that.
+    Large,
+}
+
+impl Tariff {
+    /// The budget in place of a usual one.
+    #[inline]
+    pub fn budget(self, usual: Budget) -> Budget {
+        match self {
+            Self::Usual => usual,
+            Self::Large => Budget { limit_bytes: usual.limit_bytes.saturating_mul(2), ..usual },
+        }
+    }
+
+    /// The charge for reading a record of this cost, and whether to remember it so that no further read is charged.
+    #[inline]
+    pub(crate) fn of_read(self, key: &Key, cost: Cost) -> (Cost, bool) {
+        match self {
+            Self::Usual => (cost, cost.bytes > REREAD_BYTES),
+            // Remembering a missing key or a counter would take about as long as looking again.
+            Self::Large if key.space == Space::Data => {
+                (Cost { records: 0, ..cost }, cost.bytes > key.name.len() as u64)
+            }
+            Self::Large => (cost, true),
+        }
+    }
+
+    /// The charge for writing records of this cost.
+    #[inline]
+    pub(crate) fn of_writes(self, cost: Cost) -> Cost {
+        match self {
+            Self::Usual => cost,
+            Self::Large => Cost { records: 4 * cost.records, bytes: 2 * cost.bytes },
+        }
+    }
+
+    /// The charge for each time that a page is loaded or stored, besides half the length of the key. A transaction pays for a page's
+    /// size only once, but one step can use the page thousands of times, and must find it by its name each time.
+    #[inline]
+    pub(crate) fn of_page_access(self) -> u64 {
+        match self {
+            Self::Usual => 96,
+            Self::Large => 48,
+        }
+    }
+
+    /// The charge for a search that passes this many elements of a list, whose size is given.
+    #[inline]
+    pub(crate) fn of_glances(self, elements: usize, size_bytes: impl FnOnce() -> usize) -> u64 {
+        match self {
+            Self::Usual => size_bytes() as u64,
+            Self::Large => elements as u64,
+        }
+    }
+
+    /// The further charge for one that a glance does not tell from the element sought.
+    #[inline]
+    pub(crate) fn of_comparison(self) -> u64 {
+        match self {
+            Self::Usual => 0,
+            Self::Large => 6,
+        }
+    }
+}
+
+impl Part {
+    /// How it is charged.
+    #[inline]
+    pub fn tariff(&self) -> Tariff {
+        if self.steps.iter().any(|step| matches!(step.op, Op::Large)) { Tariff::Large } else { Tariff::Usual }
+    }
+}
+
+impl Transaction {
+    /// Gives the [large tariff](Tariff::Large) to each of its parts that has a key. That needs level 5.
+    pub fn mark_large(&mut self, slots: &SlotMap) {
+        let (mut shards, mut firsts) = (BTreeSet::new(), Vec::new());
+        for (at, Step { key, op, .. }) in self.steps.iter().enumerate() {
+            // Listings must stay in front.
+            let is_usable = key.space == Space::Data && op.uses_key() && !matches!(op, Op::Listing(_));
+            firsts.extend((is_usable && shards.insert(slots.shard_of(key))).then_some(at));
+        }
+        let mut firsts = firsts.into_iter().peekable();
+        let mut marked = Vec::with_capacity(self.steps.len() + shards.len());
+        for (at, step) in self.steps.drain(..).enumerate() {
+            let mark = |_| Step { position: step.position, key: step.key.clone(), op: Op::Large };
+            marked.extend(firsts.next_if_eq(&at).map(mark));
+            marked.push(step);
+        }
+        self.steps = marked;
+    }
+}

@@ -1,0 +1,44 @@
+# Large scripts
+
+Status: current.
+
+## The problem
+
+A job queue's scripts do all of a backlog in one call, and their users cannot split them. BullMQ's met two limits: 10,000 keys at 1,700 finished jobs, and a cost of 16 MiB at 1,500 stalled ones.
+On the same busy machine, Redis 7.0 took 250 ms for 25,000 finished jobs, and for 4,000 stalled ones.
+
+## What was built
+
+At level 5, a script that is too slow for a frontend thread is **large**. Each of its parts has an `Op::Large`, which chooses [another tariff](../crates/data/src/tariff.rs). No leader runs such a script again, and it joins no batch,
+so the mark meets no revision, loan or share. A part without the mark costs what it always did.
+
+| | Usual | Large |
+| --- | --- | --- |
+| Reading a record of up to 512 bytes again | Its size and 256 | Nothing. A missing key or a counter costs its name. |
+| The fixed cost of reading a key | 256 | Nothing, since the number of operations is bounded |
+| Using a page | 96 | 48 |
+| An element that a search passes | Its size and 16 | 1, and 6 more if its size and last byte match |
+| A write | Its size and 256 | Twice its size and 1,024 |
+| The limit at a shard, and of a run | 32 and 16 MiB | 64 and 56 MiB |
+
+So a large part writes no more than any other, which moves and the disk's reserve rely on. A search of a list now decodes only the elements whose size and last byte match, under both tariffs.
+
+A script may have 70,000 operations, on any number of keys. Only its own node checks that, so the number can change without a level.
+
+## Why not more
+
+A leader runs a part in one turn. These are its longest turns with the limits lifted, as sampled user time. The build had `opt-level = 1`, and the machine's 32 cores had a load of 65 to 175.
+
+| Script | Operations | The attempt that commits | A stale attempt |
+| --- | --- | --- | --- |
+| 5,000 stalled jobs | 60,000 | 265 to 307 ms | |
+| 12,000 finished jobs | 84,000 | 362 ms | 600 to 716 ms, before its snapshot used hash tables |
+
+At 12,000 and at 25,000 the leader was deposed. The profile is flat: a leader passes over a part's steps some twenty times, and gives each key a row and a lock. We did not measure a release build, which may allow more.
+
+| Option | Verdict |
+| --- | --- |
+| Only raise the constants | Tried first. 5,000 stalled jobs made turns of a second, and a transaction could write hundreds of megabytes. |
+| Count each page once in a run | Our first guess at the cause. Pages over 512 bytes were already counted once. The cost was that of walking over their elements. |
+| Lock the whole shard in place of each key | Not built. It saves the rows, but fetching needs them, and all other requests would wait for the commit. |
+| Run a large part over several turns, or on another thread | Not built. Only this would reach Redis's 25,000 without a stall. |
