@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use skein_client::{Command, Reply, Transaction};
 
 use super::batches::batches;
-use super::cluster::Cluster;
+use super::cluster::{Cluster, is_over_a_limit};
 use super::compare::{Checkpoint, Comparer, Found, shows_other_value};
 use super::gate::Gates;
 use super::marker::marker_of;
@@ -152,7 +152,7 @@ impl<'a> Loader<'a> {
         Ok(None)
     }
 
-    /// Writes the keys in one transaction.
+    /// Writes the keys in one transaction, or in halves if it would cost too much to read the values that they replace.
     async fn write_small(&self, mut batch: Vec<Entry>) -> Result<()> {
         let (elements, database) = (elements_in(&batch), batch[0].database());
         self.writes.admit(batch.iter().flat_map(|entry| &entry.last_piece)).await;
@@ -162,10 +162,24 @@ impl<'a> Loader<'a> {
             self.summary.borrow_mut().expired += expired as u64;
             let create = |all, entry: &Entry| writes::create(all, entry, &entry.last_piece, self.replaces());
             let write = |transaction| batch.iter().fold(transaction, create);
-            if batch.is_empty() || self.gates.commit(&self.cluster, database, write).await? {
-                self.summary.borrow_mut().written += batch.len() as u64;
-                self.progress.advance(elements);
-                return Ok(());
+            let is_written = match batch.is_empty() {
+                true => Ok(true),
+                false => self.gates.commit(&self.cluster, database, write).await,
+            };
+            match is_written {
+                Ok(true) => {
+                    self.summary.borrow_mut().written += batch.len() as u64;
+                    self.progress.advance(elements);
+                    return Ok(());
+                }
+                Ok(false) => {}
+                Err(error) if batch.len() > 1 && error.downcast_ref().is_some_and(is_over_a_limit) => {
+                    self.progress.advance(elements - elements_in(&batch));
+                    let rest = batch.split_off(batch.len() / 2);
+                    Box::pin(self.write_small(batch)).await?;
+                    return Box::pin(self.write_small(rest)).await;
+                }
+                Err(error) => return Err(error),
             }
             for (entry, checkpoint) in self.unsettled(std::mem::take(&mut batch)).await? {
                 match checkpoint {

@@ -21,7 +21,7 @@ pub(super) fn create(
             transaction.require_absent(&entry.name).command(Command::new("DEL").key(marker_of(&entry.name)))
         }
         false => transaction.require_absent(&entry.name),
-        // `DEL` would read the old value, and a batch of large ones would cost too much. `SET` reads nothing.
+        // `DEL` would read the old value, and `SET` does not. Only a new hash table still does, for its seed.
         true if !is_string => transaction
             .set(&entry.name, "")
             .command(Command::new("DEL").key(&entry.name).key(marker_of(&entry.name))),

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use serde_json::{Value, json};
 use skein_client::Reply;
 use skein_data::StreamOp;
-use skein_data::limits::{MAX_KEY_BYTES, MAX_STEPS, MAX_STREAM_ENTRY_BYTES, MAX_VALUE_BYTES};
+use skein_data::limits::{MAX_COST_BYTES, MAX_KEY_BYTES, MAX_STEPS, MAX_STREAM_ENTRY_BYTES, MAX_VALUE_BYTES};
 
 use super::import;
 use super::store::{Store, command};
@@ -184,6 +184,20 @@ fn a_group_with_more_consumers_than_a_reply_can_list_is_compared_exactly() {
     let before = values(&copy.export());
     fails_saying(&mut import(&copy.cluster, source.export()), "another value");
     assert!(values(&copy.export()) == before);
+}
+
+#[test]
+fn small_collections_replace_more_strings_than_one_transaction_may_read() {
+    let (source, target) = (Store::start(), Store::start());
+    for number in 0..2 * MAX_COST_BYTES as usize / MAX_VALUE_BYTES {
+        source.run(&format!("HSET {{page}}{number} a b"), &[]);
+        target.run(&format!("SET {{page}}{number} ?"), &[&vec![b'x'; MAX_VALUE_BYTES]]);
+    }
+    let file = source.export();
+    let expected = values(&file);
+    let said = succeeds(import(&target.cluster, &file).arg("--replace"));
+    assert!(said.contains(&format!("Imported {} keys", expected.len())), "{said}");
+    assert!(values(&target.export()) == expected);
 }
 
 #[test]
