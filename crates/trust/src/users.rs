@@ -18,7 +18,7 @@ use subtle::ConstantTimeEq;
 
 use crate::{Error, files};
 
-const MARK: &str = "#> ";
+const MARK: &str = "#>";
 const LEGEND: &str = "# The lines that begin with #> are in force. They hide restricted users from releases that cannot restrict them.";
 
 /// Each script of a user takes all its patterns to a leader.
@@ -151,10 +151,10 @@ pub enum PasswordChange {
 impl Users {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let text = files::read(path)?;
-        let lines = Vec::from_iter(text.lines().map(|line| line.strip_prefix(MARK).unwrap_or(line)));
+        let lines = Vec::from_iter(text.lines().map(|line| behind_mark(line).unwrap_or(line)));
         let malformed = || files::malformed(path, "a list of users");
         // A file that has been cut short must not lift a restriction.
-        let marked = Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix(MARK)));
+        let marked = Vec::from_iter(text.lines().filter_map(behind_mark));
         toml::from_str::<BTreeMap<String, Restricted>>(&marked.join("\n")).map_err(malformed())?;
         toml::from_str(&lines.join("\n")).map_err(malformed())
     }
@@ -168,7 +168,7 @@ impl Users {
             let some = self.0.iter().filter(|(_, user)| user.only.is_some() == is_restricted);
             toml::to_string(&BTreeMap::from_iter(some)).expect("users can be written as TOML")
         };
-        let mark = |line: &str| if line.is_empty() { "\n".into() } else { format!("{MARK}{line}\n") };
+        let mark = |line: &str| if line.is_empty() { "\n".into() } else { format!("{MARK} {line}\n") };
         let marked = String::from_iter(text_of(true).lines().map(mark));
         if marked.is_empty() { text_of(false) } else { format!("{}\n{LEGEND}\n{marked}", text_of(false)) }
     }
@@ -237,6 +237,12 @@ impl Users {
     }
 }
 
+/// The rest of a marked line. No spacing may turn that into a comment, since a list that is missing sets no limit.
+fn behind_mark(line: &str) -> Option<&str> {
+    let rest = line.trim_start().strip_prefix(MARK)?;
+    Some(rest.strip_prefix(' ').unwrap_or(rest))
+}
+
 fn hash(password: &[u8]) -> Hash {
     Hash(digest(&SHA256, password).as_ref().try_into().expect("SHA-256 has 32 bytes"))
 }
@@ -245,9 +251,8 @@ fn hash(password: &[u8]) -> Hash {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_file_that_is_cut_anywhere_gives_no_user_more_rights() {
-        let (mut users, file) = (Users::default(), tempfile::NamedTempFile::new().unwrap());
+    fn with_restricted_shop() -> Users {
+        let mut users = Users::default();
         let list = |pattern: &str| Some(vec![pattern.to_owned()]);
         let only = Restrictions {
             keys: list("shop:*"),
@@ -258,6 +263,22 @@ mod tests {
         for (name, only) in [("admin", &Restrictions::default()), ("shop", &only)] {
             users.change(name, (Some(Rights::Admin), only), PasswordChange::Replace).unwrap();
         }
+        users
+    }
+
+    #[test]
+    fn a_marked_line_is_in_force_however_it_is_spaced() {
+        let (users, file) = (with_restricted_shop(), tempfile::NamedTempFile::new().unwrap());
+        for mark in ["#>", "#>\t", "#>  ", "  #> "] {
+            std::fs::write(file.path(), users.to_text().replace("#> keys", &format!("{mark}keys"))).unwrap();
+            let found = Users::load(file.path()).unwrap().permissions_of("shop");
+            assert!(found == users.permissions_of("shop"), "{mark:?}");
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_cut_anywhere_gives_no_user_more_rights() {
+        let (users, file) = (with_restricted_shop(), tempfile::NamedTempFile::new().unwrap());
         let text = users.to_text();
         for length in (0..=text.len()).rev() {
             std::fs::write(file.path(), &text[..length]).unwrap();
