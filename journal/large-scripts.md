@@ -34,7 +34,15 @@ A leader runs a part in one turn. These are its longest turns with the limits li
 | 5,000 stalled jobs | 60,000 | 265 to 307 ms | |
 | 12,000 finished jobs | 84,000 | 362 ms | 600 to 716 ms, before its snapshot used hash tables |
 
-At 12,000 and at 25,000 the leader was deposed. The profile is flat: a leader passes over a part's steps some twenty times, and gives each key a row and a lock. We did not measure a release build, which may allow more.
+The profile is flat: a leader passes over a part's steps many times, and gives each key a row and a lock. We chose the limit at which the attempt that commits takes about 250 ms in that build. These are at the limit, at a load of 280:
+
+| Script | The longest turns, in user time |
+| --- | --- |
+| 55,000 `SET`s, or 28,000 with a TTL | Under 100 ms |
+| 5,000 stalled jobs | 201 to 266 ms |
+| 9,750 finished jobs | 212 to 379 ms |
+
+On that machine a turn took up to five times its user time, and leaders changed in most of these runs. **So we have not shown that the largest scripts keep a leader within 250 ms.** That takes a release build on a quiet machine, which may also allow a higher limit.
 
 | Option | Verdict |
 | --- | --- |

@@ -412,6 +412,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [BullMQ never recovered the jobs of dead workers](bullmq-never-recovers-stalled-jobs.md)
 - [BullMQ failed every good job after a backlog](bullmq-backlog-passes-a-scripts-limits.md)
 - [RQ's scheduler stopped for good once 600 jobs were due](rq-scheduler-passes-a-blocks-limit.md)
+- [RQ's worker quits at its cleanup](large-range-cannot-be-removed.md)
 - [A year's HyperLogLogs could not be counted](many-hyperloglogs-cannot-be-counted.md)
 - [A script of exactly 10,000 keys was rejected](scripts-reply-counted-as-a-key.md)
 - [A leader stayed on a host that withheld half of its time](leader-stays-on-the-worst-host.md)

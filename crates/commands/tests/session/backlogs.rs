@@ -168,3 +168,12 @@ fn a_block_queues_a_thousand_jobs_with_many_fields() {
     assert!(queue_jobs(&["EVAL", "return 1", "0"], 1_000, 9).starts_with("-EXECABORT"));
     assert!(queue_jobs(&["EVAL", "return 1", "0"], 1_000, 8).starts_with("*2001\r\n:1\r\n:8\r\n"));
 }
+
+/// See `journal/bugs/large-range-cannot-be-removed.md`.
+#[test]
+#[should_panic(expected = "transaction is too expensive")]
+fn half_of_a_large_sorted_set_is_removed() {
+    let memory = &mut Memory::default();
+    for_each_job(memory, 110_000, "redis.call('ZADD', 'finished', id, ('%036d'):format(id))");
+    assert_eq!(ask(memory, &["ZREMRANGEBYSCORE", "finished", "0", "60000"]), ":60000");
+}
