@@ -6,7 +6,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skein_data::{Answer, Control, Due, ExpiryOp, Output, Part, RetryReason, Transaction, Walk, WalkResult};
+use skein_data::{
+    Answer, Control, ControlOp, Due, ExpiryOp, Output, Part, RestoreStage, RetryReason, Transaction, Walk,
+    WalkResult, WriteDeadline,
+};
 
 use super::{Delegate, Job};
 use crate::context::Context;
@@ -116,12 +119,16 @@ impl Delegate {
     }
 
     fn expire(&mut self, due: impl IntoIterator<Item = Due>, requester: Requester, cx: &Context) {
-        self.submit_own(Due::expire(due), requester, cx);
+        self.submit_own(Prepared::new(Due::expire(due), &cx.settings.slots), requester, cx);
     }
 
     /// Sends a step of a move. Its answer or refusal comes under `number`, and says nothing of an attempt that was given up.
     pub fn control(&mut self, number: u64, control: Control, cx: &Context) {
-        self.submit_own(control.request(), Requester::Mover(number), cx);
+        // Any other step that comes late finds another stage. This one would close a cluster that has gone into use.
+        let closes = matches!(control.action, ControlOp::Restore { next: RestoreStage::Closed, .. });
+        let mut request = Prepared::new(control.request(), &cx.settings.slots);
+        request.set_write_deadline(closes.then(|| WriteDeadline::new(cx.monotonic_us, 0)));
+        self.submit_own(request, Requester::Mover(number), cx);
     }
 
     #[inline]
@@ -129,8 +136,8 @@ impl Delegate {
         std::mem::take(&mut self.control_answers)
     }
 
-    fn submit_own(&mut self, transaction: Transaction, requester: Requester, cx: &Context) {
-        let job = Job::new(requester, Prepared::new(transaction, &cx.settings.slots), cx);
+    fn submit_own(&mut self, request: Prepared, requester: Requester, cx: &Context) {
+        let job = Job::new(requester, request, cx);
         self.quotas.enter(job.footprint);
         self.resume(job);
     }

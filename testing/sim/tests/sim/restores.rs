@@ -158,3 +158,23 @@ fn nor_does_it_add_a_shard_or_move_slots() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn the_late_first_step_of_an_abandoned_restore_closes_no_cluster() -> TestResult {
+    for (shards, late_us) in [1, 2].into_iter().flat_map(|shards| [(shards, 2_500_000), (shards, 20_000_000)])
+    {
+        let mut cluster = TestCluster::new(settings(shards))?;
+        cluster.call("s0b", "set x0 new")?;
+        let delegate = node("s0b")?;
+        for other in cluster.world.nodes().filter(|&other| other != delegate) {
+            cluster.world.hold(delegate, other, late_us);
+        }
+        cluster.world.restore(delegate, Control::restore((0..shards).collect(), RestoreStage::Closed, 0));
+        cluster.run(2_100_000)?;
+        cluster.call("s0c", "set x0 live")?;
+        cluster.run(late_us)?;
+        let found = cluster.call("s0c", "get x0").ok();
+        ensure(found == Some(vec![Output::String("live".into())]), (shards, late_us, found))?;
+    }
+    Ok(())
+}
