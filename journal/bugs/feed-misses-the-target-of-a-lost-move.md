@@ -1,6 +1,6 @@
 # A feed missed the target of a move whose source was rolled back
 
-Status: fixed, unless the whole target is down. Found by the model that fixed [halves after a rollback](feed-shows-halves-after-a-rollback.md), which staged it on real processes.
+Status: open if the whole target is down, and otherwise fixed. Found by the model that fixed [halves after a rollback](feed-shows-halves-after-a-rollback.md), which staged it on real processes.
 
 ## How it showed
 
@@ -27,6 +27,9 @@ No stored format changes. A node of 0.3.0 answers a gap with its latest stretch,
 If the target is wholly down, the writes to it alone are passed over, and the feed ends when it returns or when the source adopts the flip. Only the target knows of those writes. Waiting for every empty shard would close that,
 but a shard is in the roster before its servers run, and would stop feeds and backups of a cluster that serves.
 
+Marking started shards in the roster would spare only those that have never run. Take two histories: in one an empty shard dies, and in the other it gets slots and writes, dies, and all other shards go back to copies from before the move.
+The living nodes then have the same folders in both, whatever the move has recorded on them. So a feed must wait in both or in neither. The manual promises that it goes on beside an empty shard that is down, and a test holds it to that.
+
 ## Attempts that failed
 
 The first fix had two rules. A source that hears of a flip which it has lost records its adoption, which no reader passes. That stays, but comes only after the rollback.
@@ -48,3 +51,4 @@ A reader polls the empty shards too, and they record. It starts with a request f
 ## Test
 
 `feed::rollbacks` on real processes, and `merge::lost_moves` in `skein-changes`. The simulator's reader hears bystanders in every seed, which finds false alarms, and the mutant is `TargetStaysABystander`. No seed rolls a shard back under a reader.
+`the_feed_passes_over_no_write_to_the_target_of_a_lost_move_that_is_down` is expected to fail.

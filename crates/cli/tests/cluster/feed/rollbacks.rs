@@ -99,6 +99,32 @@ fn the_feed_passes_over_no_write_to_a_new_shard_that_has_passed_the_slots_of_a_l
     until_it_fails(&cluster, &cursor, &[]);
 }
 
+/// An open bug: `journal/bugs/feed-misses-the-target-of-a-lost-move.md`.
+#[test]
+#[should_panic(expected = "the feed should have ended")]
+fn the_feed_passes_over_no_write_to_the_target_of_a_lost_move_that_is_down() {
+    const FIRST: [&str; 3] = ["s0a", "s0b", "s0c"];
+    let mut cluster = Cluster::start(1);
+    let cursor = Lines::start(&cluster).stop();
+    cluster.resize("add-shard");
+    cluster.local.stop().unwrap();
+    let scratch = tempfile::tempdir().unwrap();
+    let copy = |id| scratch.path().join(id);
+    FIRST.into_iter().for_each(|id| skein_check::disk::copy(&cluster.local.data_dir(id), &copy(id)).unwrap());
+    cluster.local.start().unwrap();
+    cluster.wait_until(ClusterStatus::is_healthy);
+    cluster.move_slots("0-16383", 1);
+    overwrite(&cluster, "wallet");
+    cluster.local.stop().unwrap();
+    for id in FIRST {
+        std::fs::remove_dir_all(cluster.local.data_dir(id)).unwrap();
+        std::fs::rename(copy(id), cluster.local.data_dir(id)).unwrap();
+    }
+    FIRST.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
+    eventually("a write", || cluster.ask("s0a", &["SET seat later"]) == ok());
+    until_it_fails(&cluster, &cursor, &[]);
+}
+
 #[test]
 fn the_feed_goes_on_while_a_shard_without_slots_is_down_and_follows_it_afterwards() {
     const ADDED: [&str; 3] = ["s1a", "s1b", "s1c"];
