@@ -45,6 +45,16 @@ class Error(str):
     """An error reply, or no reply."""
 
 
+def is_refusal(reply):
+    """Whether the server said "not applied, you may send it again"."""
+    return isinstance(reply, Error) and reply.startswith("REFUSED")
+
+
+def now_ms():
+    """For SENT. A resend must repeat the first value."""
+    return int(time.time() * 1000)
+
+
 def encode(*words):
     words = [word if isinstance(word, bytes) else str(word).encode() for word in words]
     return b"*%d\r\n" % len(words) + b"".join(b"$%d\r\n%s\r\n" % (len(word), word) for word in words)
@@ -76,12 +86,19 @@ class Connection:
     def __call__(self, *words):
         return self.pipeline([words])[0]
 
+    def multi(self, *commands):
+        return self.pipeline([("MULTI",), *commands, ("EXEC",)])[-1]
+
 
 class Cluster:
-    def __init__(self, shards, *options, delay="1ms"):
+    def __init__(self, shards, *options, port=PORT, prepare=None):
         self.root = tempfile.mkdtemp(prefix="skein-bug-")
         self.dir = self.root + "/cluster"
-        self.must("up", "--shards", shards, "--port", PORT, "--delay", delay, "--detach", *options)
+        if prepare:
+            prepare(self.dir)
+        sizing = ("--shards", shards) if shards else ()
+        delay = () if "--delay" in options else ("--delay", "1ms")
+        self.must("up", *sizing, "--port", port, *delay, "--detach", *options)
         self.nodes = {node["id"]: node for node in self.status()}
 
     def __enter__(self):
@@ -133,6 +150,9 @@ class Cluster:
 
     def files(self, node):
         return [os.path.join(folder, name) for folder, _, names in os.walk(self.nodes[node]["data"]) for name in names]
+
+    def disk_bytes(self, node):
+        return sum(os.stat(path).st_blocks * 512 for path in self.files(node) if os.path.exists(path))
 
 
 def eventually(seconds, holds):
