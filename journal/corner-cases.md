@@ -44,7 +44,7 @@ The manual now keeps what a user acts on. The rules below are as binding, but fe
 - As in newer versions of Redis, `XREAD` takes `+` for the last entry, and `XSETID` refuses an id below a deleted one.
 - A trim with `~` removes batches of up to 100 entries, so lengths can differ from Redis's.
 - In a script, the time in the id of an `XADD *` is that of the run, up to 5 s earlier.
-- Redis always serves a stream's reader that is blocked at the moment of an `XADD`. Skein tries to for an `XREAD` of one stream, but not for `XREADGROUP` or several streams.
+- Redis always serves a stream's reader that is blocked at the moment of an `XADD`. Skein tries to: a command that would remove the newest entry waits for that reader, usually for at most 24 ms.
 - The pattern `*` also matches the empty name of a channel.
 
 ### Consumer groups

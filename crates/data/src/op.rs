@@ -211,6 +211,34 @@ impl Op {
     }
 }
 
+impl Op {
+    /// The secret that it has been [offered](Self::offer_seed).
+    pub fn table_seed(&self) -> Option<u64> {
+        let seed = if let Self::Collection(op) = self {
+            op.seed()
+        } else if let Self::FieldExpiry(on) = self {
+            on.seed()
+        } else {
+            None
+        };
+        seed.map(Into::into)
+    }
+
+    /// Gives it the secret as a seed, if it could put the first name into a hash table.
+    #[inline]
+    pub fn offer_seed(&mut self, secret: impl FnOnce() -> Option<u64>) {
+        if let Self::Collection(op) = self
+            && op.may_begin_table()
+        {
+            op.set_seed(secret());
+        } else if let Self::FieldExpiry(on) = self
+            && matches!(on.1, ExpiryOp::Set { .. })
+        {
+            on.set_seed(secret());
+        }
+    }
+}
+
 impl ExpiryOp {
     fn condition(&self) -> Option<&Condition> {
         if let Self::Set { condition, .. } = self { condition.as_ref() } else { None }

@@ -1,8 +1,6 @@
 //! The two ways in which a part is charged. Votes depend on every number here, so none may change.
 
-use std::collections::BTreeSet;
-
-use crate::{Budget, Cost, Key, Op, Part, SlotMap, Space, Step, Transaction};
+use crate::{Budget, Cost, Key, Space};
 
 /// Under the usual tariff, a record larger than this is read from the view, and paid for, only once.
 const REREAD_BYTES: u64 = 512;
@@ -13,7 +11,7 @@ pub enum Tariff {
     /// Every read and write of a record has a fixed cost besides its size, and a search pays for the size of all that it passes.
     #[default]
     Usual,
-    /// For a part with an [`Op::Large`], which may cost twice as much. Writes cost more, so it can write no more than any other.
+    /// For a part with an [`Op::Large`](crate::Op::Large), which may cost twice as much. Writes cost more, so it can write no more than any other.
     ///
     /// It pays for each record once. Reading a key has no fixed cost, since the [limit on operations](crate::limits::MAX_SCRIPT_OPERATIONS) bounds that.
     Large,
@@ -77,33 +75,5 @@ impl Tariff {
             Self::Usual => 0,
             Self::Large => 6,
         }
-    }
-}
-
-impl Part {
-    /// How it is charged.
-    #[inline]
-    pub fn tariff(&self) -> Tariff {
-        if self.steps.iter().any(|step| matches!(step.op, Op::Large)) { Tariff::Large } else { Tariff::Usual }
-    }
-}
-
-impl Transaction {
-    /// Gives the [large tariff](Tariff::Large) to each of its parts that has a key. That needs level 5.
-    pub fn mark_large(&mut self, slots: &SlotMap) {
-        let (mut shards, mut firsts) = (BTreeSet::new(), Vec::new());
-        for (at, Step { key, op, .. }) in self.steps.iter().enumerate() {
-            // Listings must stay in front.
-            let is_usable = key.space == Space::Data && op.uses_key() && !matches!(op, Op::Listing(_));
-            firsts.extend((is_usable && shards.insert(slots.shard_of(key))).then_some(at));
-        }
-        let mut firsts = firsts.into_iter().peekable();
-        let mut marked = Vec::with_capacity(self.steps.len() + shards.len());
-        for (at, step) in self.steps.drain(..).enumerate() {
-            let mark = |_| Step { position: step.position, key: step.key.clone(), op: Op::Large };
-            marked.extend(firsts.next_if_eq(&at).map(mark));
-            marked.push(step);
-        }
-        self.steps = marked;
     }
 }

@@ -59,6 +59,14 @@ const KEPT_ASYNC_UNITS: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RequestId(pub u64);
 
+impl RequestId {
+    /// Makes it the next one, and returns that.
+    pub(crate) fn advance(&mut self) -> Self {
+        self.0 += 1;
+        *self
+    }
+}
+
 /// What a session asks of its node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -135,7 +143,7 @@ pub struct Session {
     pub patience: Patience,
     /// How many of the `ASYNC` units wait for the slot map.
     async_topology_queries: usize,
-    ids_issued: u64,
+    last_id: RequestId,
     output: Buffer,
     /// A request or an `ASYNC` unit has been answered since the output was last written in full.
     has_answer: bool,
@@ -159,7 +167,7 @@ impl Session {
             pages: Pages::default(),
             patience: Patience::default(),
             async_topology_queries: 0,
-            ids_issued: 0,
+            last_id: RequestId(0),
             output: Buffer::default(),
             has_answer: false,
             phase: Phase::Open,
@@ -396,7 +404,7 @@ impl Session {
             let waiting = self.pipeline.len();
             self.pipeline.clocks.is_patient = !self.interpreter.database().is_zero();
             if let Some(request) = self.pipeline.advance(node, &mut self.output) {
-                let id = self.issue_id();
+                let id = self.last_id.advance();
                 self.pipeline_request = Some(id);
                 if let Request::Run(Attempt { transaction, .. }) = &request {
                     *budget_bytes -= transaction.size_bytes() as isize;
@@ -536,11 +544,6 @@ impl Session {
             && self.output().len() < PAUSE_OUTPUT_BYTES
     }
 
-    fn issue_id(&mut self) -> RequestId {
-        self.ids_issued += 1;
-        RequestId(self.ids_issued)
-    }
-
     fn accept(&mut self, Unit { work, tag, protocol }: Unit) -> Option<(RequestId, Request)> {
         match (work, tag) {
             (Work::Drop, _) => self.disconnect(),
@@ -587,7 +590,7 @@ impl Session {
                 return None;
             }
         };
-        let id = self.issue_id();
+        let id = self.last_id.advance();
         self.async_bytes += size_bytes;
         self.async_topology_queries += usize::from(matches!(awaited, Awaited::Leaders(_)));
         self.async_units.insert(

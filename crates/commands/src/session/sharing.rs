@@ -20,15 +20,29 @@ impl Session {
         })))
     }
 
-    /// Whether the request has a script without a token. Its attempt need not show that, if it only fetches.
-    pub fn has_tokenless_script(&self, id: RequestId) -> bool {
-        self.scripts.is_tokenless(id)
+    /// What a request's deadline depends on, beyond its attempt.
+    pub fn origin_of(&self, id: RequestId) -> RequestOrigin<'_> {
+        RequestOrigin { session: self, id }
+    }
+}
+
+/// The commands from which a session has made a request.
+pub struct RequestOrigin<'a> {
+    session: &'a Session,
+    id: RequestId,
+}
+
+impl RequestOrigin<'_> {
+    /// Whether they have a script without a token. An attempt need not show that, if it only fetches.
+    pub fn has_tokenless_script(&self) -> bool {
+        self.session.scripts.is_tokenless(self.id)
     }
 
     /// If several units share the request, the size of the smallest that writes without a token. Its deadline is that of all.
-    pub fn least_shared_write_bytes(&self, id: RequestId) -> Option<usize> {
-        self.pipeline.running_plans().nth(1).filter(|_| self.pipeline_request == Some(id))?;
-        let units = self.pipeline.running_plans().map(|plan| &plan.transaction);
+    pub fn least_shared_write_bytes(&self) -> Option<usize> {
+        let Session { pipeline, pipeline_request, .. } = self.session;
+        pipeline.running_plans().nth(1).filter(|_| *pipeline_request == Some(self.id))?;
+        let units = pipeline.running_plans().map(|plan| &plan.transaction);
         let writes = units.filter(|unit| unit.writes_without_token());
         let sizes = writes.map(|unit| WriteDeadline::bytes_of(&unit.steps));
         Some(sizes.min().unwrap_or(0))

@@ -10,7 +10,7 @@ use super::open::Result;
 use super::{CollectionOp, Contents, GroupAction, HashOp, ListOp, SetOp, SortedSetOp, StreamOp};
 use crate::executor::Executor;
 use crate::layout::TableSeed;
-use crate::{Blob, ExpiryOp, Key, Op, Record};
+use crate::{Blob, ExpiryOp, Key, Record};
 
 /// An operation, and the seed for a table that it may begin. To send a seed takes level 5.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -31,6 +31,10 @@ impl<T> Seeded<T> {
 
     pub(crate) fn seed(&self) -> Option<TableSeed> {
         self.both.1
+    }
+
+    pub(crate) fn set_seed(&mut self, secret: Option<u64>) {
+        self.both.1 = secret.map(Into::into);
     }
 }
 
@@ -61,36 +65,8 @@ impl<T: fmt::Debug> fmt::Debug for Seeded<T> {
     }
 }
 
-impl Op {
-    /// The secret that it has been [offered](Self::offer_seed).
-    pub fn table_seed(&self) -> Option<u64> {
-        let seed = if let Self::Collection(op) = self {
-            op.seed()
-        } else if let Self::FieldExpiry(on) = self {
-            on.seed()
-        } else {
-            None
-        };
-        seed.map(Into::into)
-    }
-
-    /// Gives it the secret as a seed, if it could put the first name into a hash table.
-    #[inline]
-    pub fn offer_seed(&mut self, secret: impl FnOnce() -> Option<u64>) {
-        if let Self::Collection(op) = self
-            && op.may_begin_table()
-        {
-            op.both.1 = secret().map(Into::into);
-        } else if let Self::FieldExpiry(on) = self
-            && matches!(on.1, ExpiryOp::Set { .. })
-        {
-            on.both.1 = secret().map(Into::into);
-        }
-    }
-}
-
 impl CollectionOp {
-    fn may_begin_table(&self) -> bool {
+    pub(crate) fn may_begin_table(&self) -> bool {
         match self {
             Self::Hash(_) | Self::Set(_) | Self::SortedSet(_) => self.writes() && !self.only_removes(),
             Self::Stream(StreamOp::Group(on)) => matches!(on.action, GroupAction::Create { .. }),
@@ -114,30 +90,28 @@ fn seed_of(record: Option<Record>) -> Option<Option<TableSeed>> {
     Some(record?.table_seed()?.map(Into::into))
 }
 
-impl Executor<'_> {
-    /// The seed for a new table. One that replaces another within a transaction hashes as that did, or a scan that is under way would
-    /// miss the names which are in both.
-    pub(super) fn seed_for(
-        &mut self,
-        key: &Key,
-        offered: TableSeed,
-        is_blind: bool,
-    ) -> Result<Option<TableSeed>> {
-        let former = match self.seeds_before.get(key) {
-            Some(&former) => former,
-            None if self.flushed.contains(key.database) => None,
-            None if is_blind || self.written.get(key).is_some() => seed_of(self.read_view(key)?),
-            None => None,
-        };
-        Ok(former.unwrap_or(Some(offered)))
-    }
+/// The seed for a new table. One that replaces another within a transaction hashes as that did, or a scan that is under way would
+/// miss the names which are in both.
+pub(super) fn seed_for(
+    executor: &mut Executor,
+    key: &Key,
+    offered: TableSeed,
+    is_blind: bool,
+) -> Result<Option<TableSeed>> {
+    let former = match executor.seeds_before.get(key) {
+        Some(&former) => former,
+        None if executor.flushed.contains(key.database) => None,
+        None if is_blind || executor.written.get(key).is_some() => seed_of(executor.read_view(key)?),
+        None => None,
+    };
+    Ok(former.unwrap_or(Some(offered)))
+}
 
-    /// For a run of several members of a batch. Each is a transaction of its own, and the next writes these keys.
-    pub(crate) fn begin_member<'s>(&mut self, keys: impl Iterator<Item = &'s Key>) {
-        for key in keys {
-            if let Some(record) = self.written.get(key) {
-                self.seeds_before.insert(key.clone(), seed_of(record.clone()));
-            }
+/// For a run of several members of a batch. Each is a transaction of its own, and the next writes these keys.
+pub(crate) fn begin_member<'s>(executor: &mut Executor, keys: impl Iterator<Item = &'s Key>) {
+    for key in keys {
+        if let Some(record) = executor.written.get(key) {
+            executor.seeds_before.insert(key.clone(), seed_of(record.clone()));
         }
     }
 }

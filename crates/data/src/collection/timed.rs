@@ -106,8 +106,11 @@ pub(crate) fn field_expiry_step(
     on: &super::SeededFieldOp,
 ) -> Result<Output> {
     let ((name, op), old) = (&**on, executor.get(key)?);
-    let seed =
-        on.seed().filter(|_| old.is_none()).map(|seed| executor.seed_for(key, seed, false)).transpose()?;
+    let seed = on
+        .seed()
+        .filter(|_| old.is_none())
+        .map(|seed| super::seeded::seed_for(executor, key, seed, false))
+        .transpose()?;
     let step = |open: &mut OpenHash| match open.has_ended(name, !op.only_reads())? {
         true => Ok(-2),
         // That field keeps the hash alive.

@@ -26,7 +26,10 @@ impl<H: Host> Clients<H> {
         let Pending { client, request_id, .. } = self.tickets[ticket as usize];
         let lines_up = turn.as_ref().is_some_and(|turn| !turn.is_held);
         let is_tokenless = request.writes_without_token()
-            || (lines_up && self.find(client).is_some_and(|it| it.session.has_tokenless_script(request_id)));
+            || (lines_up
+                && self
+                    .find(client)
+                    .is_some_and(|it| it.session.origin_of(request_id).has_tokenless_script()));
         if self.take_up(ticket, &mut request, is_tokenless, now_us).is_none() {
             self.find(client).into_iter().for_each(|client| client.session.patience.forget(request_id));
             self.reply(ticket, Err(Refusal::Late), now_us);
@@ -84,7 +87,7 @@ impl<H: Host> Clients<H> {
                 Some(stamp_us) => client.stamp_to_start_us(stamp_us, now_us)?,
                 None => pending.arrived_us,
             };
-            let bytes = client.session.least_shared_write_bytes(pending.request_id);
+            let bytes = client.session.origin_of(pending.request_id).least_shared_write_bytes();
             let bytes = bytes.unwrap_or_else(|| request.written_bytes());
             request.set_write_deadline(Some(WriteDeadline::new(stamp_us, bytes)));
             client.tokenless.on_started();

@@ -41,6 +41,31 @@ impl Audience {
     pub fn is_behind(&self) -> bool {
         !self.heard.is_empty()
     }
+
+    fn on_joined(&mut self, serial: u64, all: Option<&Subscribers>) {
+        match all.is_some_and(|all| all.asks_for_key_events(serial)) {
+            true => self.new_to_events.remove(&serial),
+            false => self.new_to_events.insert(serial),
+        };
+    }
+
+    /// Keyspace events have had a gap until the leaders knew of their first subscriber. That one joins again, which takes the node past the gap.
+    fn must_join_again(&mut self, serial: u64, has_room: bool, all: Option<&Subscribers>) -> bool {
+        if has_room
+            && self.new_to_events.contains(&serial)
+            && all.is_some_and(|all| all.asks_for_key_events(serial))
+        {
+            return true;
+        }
+        self.new_to_events.remove(&serial);
+        false
+    }
+
+    /// Those whose first subscription to keyspace events is not confirmed yet. `is_unconfirmed` is given a connection's key.
+    fn not_owed_events(&self, mut is_unconfirmed: impl FnMut(usize) -> bool) -> BTreeSet<u64> {
+        let is_spared = |serial: &u64| self.keys.get(serial).is_some_and(|&key| is_unconfirmed(key));
+        self.new_to_events.iter().copied().filter(is_spared).collect()
+    }
 }
 
 impl<H: Host> Clients<H> {
@@ -109,47 +134,31 @@ impl<H: Host> Clients<H> {
                     None => self.audience.passed_on = 0,
                 },
                 Heard::Missed(slots) => self.disconnect_subscribers(slots),
-                Heard::MissedKeyEvents => self.disconnect_if_owed_events(),
+                Heard::MissedKeyEvents => {
+                    let spared = self.audience.not_owed_events(|key| {
+                        self.clients.get_mut(key).is_some_and(|client| client.session.holds_confirmation())
+                    });
+                    self.disconnect_if(|all, serial| {
+                        all.asks_for_key_events(serial) && !spared.contains(&serial)
+                    });
+                }
                 Heard::Silence(slots) => self.note_silence(slots),
                 Heard::Outage(slots) => self.disconnect_if(|all, serial| all.hears_only(serial, slots)),
-                &Heard::Joined(serial) => self.on_joined(serial),
+                &Heard::Joined(serial) => {
+                    self.audience.on_joined(serial, self.host.node().subscribers());
+                    self.end_joining(serial, Session::on_listening);
+                }
                 &Heard::Refused(serial, shard) => self.end_joining(serial, |session, id| {
                     session.refuse_listening(id, Refusal::Unreachable(shard))
                 }),
-                &Heard::Counted { client, has_room } => self.on_counted(client, has_room),
+                &Heard::Counted { client, has_room } => {
+                    match self.audience.must_join_again(client, has_room, self.host.node().subscribers()) {
+                        true => self.host.listen(client, vec![0..=SLOTS - 1]),
+                        false => self.end_joining(client, |session, id| session.on_counted(id, has_room)),
+                    }
+                }
             }
         }
-    }
-
-    fn asks_for_key_events(&self, serial: u64) -> bool {
-        self.host.node().subscribers().is_some_and(|all| all.asks_for_key_events(serial))
-    }
-
-    fn on_joined(&mut self, serial: u64) {
-        match self.asks_for_key_events(serial) {
-            true => self.audience.new_to_events.remove(&serial),
-            false => self.audience.new_to_events.insert(serial),
-        };
-        self.end_joining(serial, Session::on_listening);
-    }
-
-    /// Keyspace events have had a gap until the leaders knew of their first subscriber. That one joins again, which takes the node past the gap.
-    fn on_counted(&mut self, serial: u64, has_room: bool) {
-        if has_room && self.audience.new_to_events.contains(&serial) && self.asks_for_key_events(serial) {
-            return self.host.listen(serial, vec![0..=SLOTS - 1]);
-        }
-        self.audience.new_to_events.remove(&serial);
-        self.end_joining(serial, |session, id| session.on_counted(id, has_room));
-    }
-
-    fn disconnect_if_owed_events(&mut self) {
-        let Audience { keys, new_to_events, .. } = &self.audience;
-        let is_unconfirmed = |serial: &u64| {
-            let client = keys.get(serial).and_then(|&key| self.clients.get_mut(key));
-            client.is_some_and(|client| client.session.holds_confirmation())
-        };
-        let spared = BTreeSet::from_iter(new_to_events.iter().copied().filter(is_unconfirmed));
-        self.disconnect_if(|all, serial| all.asks_for_key_events(serial) && !spared.contains(&serial));
     }
 
     fn end_joining(&mut self, serial: u64, end: impl FnOnce(&mut Session, RequestId)) {
