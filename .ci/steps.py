@@ -106,7 +106,7 @@ def simulations() -> list[Step]:
         "outages": "--sessions --seeds 1000000012..1000000100",
         "waiting": "--sessions --seeds 2000000040..2000000100",
         "sales": "--sessions --seeds 3000000012..3000000100",
-        "mix": "--sessions --mix --seeds 0..176",
+        "mix": "--sessions --mix --seeds 0..176 --reach-all",
         "queues": "--queues --seeds 60..200",
         "holds": "--holds --seeds 40..200",
     }

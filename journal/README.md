@@ -289,6 +289,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [What each release added and fixed](earlier-releases.md)
 - [Overload in the simulator](simulated-load.md)
 - [Frontends in the simulator](simulated-sessions.md)
+- [Crossing every command with every path](mixed-runs.md)
 - [Testing scripts](testing-scripts.md)
 - [Racing commands at the limits](races.md)
 - [Checking real processes under faults](fault-check.md)

@@ -136,7 +136,7 @@ impl Observation {
             Ok(Answer::Postponed(retry_reason)) => {
                 panic!("a client is told of a retry_reason: {retry_reason:?}")
             }
-            Err(Refusal::Malformed) => panic!("a request has made a malformed part"),
+
             Err(Refusal::Recovering) => Self::RefusedRecovering,
             Err(Refusal::Overloaded) => Self::RefusedOverloaded,
             Err(Refusal::Unreachable(_)) => Self::RefusedUnreachable,
@@ -145,6 +145,7 @@ impl Observation {
                 Refusal::Blocked
                 | Refusal::NoSnapshot
                 | Refusal::Outdated
+                | Refusal::Malformed
                 | Refusal::Late
                 | Refusal::Damaged(_)
                 | Refusal::OutcomeLost,

@@ -15,20 +15,32 @@ pub(crate) struct Lifetimes {
     logged_ms: Vec<u64>,
     /// By ticket: the true time at which it was asked, and `logged_ms` as it was then.
     asked: Vec<(u64, Vec<u64>)>,
-    /// The true time before which each key's latest lifetime cannot be over.
-    earliest_end_us: Map<Key, u64>,
+    /// When the oldest request was sent that a real session has yet to answer, if the workload knows that.
+    pub oldest_sent_us: Option<u64>,
+    /// By ticket: that time, or else its own. It may be a later attempt at such a request.
+    sent_us: Vec<u64>,
+    /// The true time before which each key's latest lifetime cannot be over, and the same if its request pins that.
+    earliest_end_us: Map<Key, [u64; 2]>,
     /// The latest deadline that each version was stored with, on each shard that has had it.
     deadlines_ms: Map<(Key, Version), Map<ShardId, u64>>,
 }
 
 impl Lifetimes {
     pub fn new(slots: &SlotMap) -> Self {
-        let (asked, earliest_end_us, deadlines_ms) = Default::default();
-        Self { logged_ms: vec![0; slots.shards().into()], asked, earliest_end_us, deadlines_ms }
+        let (asked, oldest_sent_us, sent_us, earliest_end_us, deadlines_ms) = Default::default();
+        Self {
+            logged_ms: vec![0; slots.shards().into()],
+            asked,
+            oldest_sent_us,
+            sent_us,
+            earliest_end_us,
+            deadlines_ms,
+        }
     }
 
     pub fn on_request(&mut self, true_us: u64) {
         self.asked.push((true_us, self.logged_ms.clone()));
+        self.sent_us.push(self.oldest_sent_us.unwrap_or(true_us));
     }
 
     /// Called once for each delivery, with its request's ticket if a client made that request.
@@ -72,6 +84,10 @@ impl Lifetimes {
                     .peek()
                     .is_some_and(|next| next.op == Op::Expect(Expected::Output(Output::Integer(1))));
             match (*op, ticket) {
+                // A script that is told a deadline fixes it, by a time that an earlier attempt may have brought.
+                (ExpiryOp::PinnedUnixTime(_), _) => {
+                    self.earliest_end_us.entry(key).and_modify(|ends_us| ends_us[0] = ends_us[1]);
+                }
                 _ if !has_worked => {}
                 (
                     ExpiryOp::Set { deadline: Some(Deadline::In(lifetime_ms)), .. }
@@ -80,10 +96,11 @@ impl Lifetimes {
                 ) => {
                     // A shard's time is in whole milliseconds.
                     let shortest_us = lifetime_ms.saturating_sub(1) * 1_000;
-                    self.earliest_end_us.insert(key, self.asked[ticket as usize].0 + shortest_us);
+                    let starts_us = [self.asked[ticket as usize].0, self.sent_us[ticket as usize]];
+                    self.earliest_end_us.insert(key, starts_us.map(|start_us| start_us + shortest_us));
                 }
                 (ExpiryOp::Expire(_), _) => {
-                    let early_us = self.earliest_end_us[&key].saturating_sub(true_us);
+                    let early_us = self.earliest_end_us[&key][0].saturating_sub(true_us);
                     ensure!(
                         early_us == 0,
                         Invariant::Lifetimes,

@@ -8,8 +8,8 @@ use skein_data::{Answer, Key, Record, Records, SlotMap, Transaction};
 use skein_protocol::{NodeId, Now, Refusal, Ticket};
 
 use super::{Input, Topic, World, trace};
-use crate::check::CheckResult;
 use crate::check::history::CallRole;
+use crate::check::{CheckResult, Invariant, ensure};
 use crate::coverage::Observation;
 
 /// What one run knows of its node.
@@ -105,6 +105,7 @@ impl World {
         let role = self.checkers.history.calls[ticket as usize].role;
         let topic = if matches!(role, CallRole::Attempt { .. }) { Topic::Transaction } else { Topic::Client };
         self.trace(node, topic, || trace::reply(ticket, &reply));
+        ensure!(reply != Err(Refusal::Malformed), Invariant::Liveness, "#{ticket} has a malformed part");
         self.coverage.observe(Observation::of(&reply));
         let CallRole::Attempt { request, lapse_us, .. } = role else {
             self.answered.push(ticket);

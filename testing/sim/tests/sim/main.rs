@@ -63,6 +63,7 @@ mod lulls;
 mod malformed;
 mod missed_entries;
 mod missed_moves;
+mod mix;
 mod moves;
 mod mutants;
 mod neighbours;

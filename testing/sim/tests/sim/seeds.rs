@@ -60,7 +60,7 @@ fn a_seed_with_real_storage_replays_exactly() {
     assert_replays(0..20, skein_sim::run_storage, skein_sim::trace_storage);
 }
 
-fn assert_replays(
+pub fn assert_replays(
     seeds: Range<u64>,
     play: fn(u64) -> Run,
     play_traced: fn(u64, &mut Vec<u8>) -> io::Result<Run>,

@@ -71,16 +71,8 @@ impl Crowd {
         shape: &Rc<Shape>,
         is_pipelined: bool,
     ) -> usize {
-        let (number, sent_us) = (self.units.len() + 1, world.now_us());
-        let unit = Unit {
-            shape: shape.clone(),
-            number,
-            client,
-            sent_us,
-            is_pipelined,
-            reply: None,
-            answered_us: u64::MAX,
-        };
+        let number = self.units.len() + 1;
+        let unit = Unit { is_pipelined, ..Unit::new(shape, number, client, world.now_us()) };
         let ((commands, answered), first) = (shape.commands(self.home), self.lines[line].commands);
         commands.iter().for_each(|command| self.write(line, &unit.encode(command)));
         let line = &mut self.lines[line];

@@ -1,7 +1,7 @@
 //! The commands that fill the keys at the start, and read them at the end.
 
 use super::model::Model;
-use super::shapes::Name;
+use super::shapes::{AIMED, Name};
 use super::value::{Leeway, Value};
 use crate::rng::Rng;
 
@@ -25,6 +25,7 @@ pub(super) fn fill(
     has_lifetimes: bool,
     rng: &mut Rng,
 ) -> Vec<Command> {
+    let has_lifetimes = has_lifetimes && !name.contains(AIMED);
     let texts: &[&str] = match kind {
         'S' | 'B' => &["SET # a"],
         'I' => &["SET # 7"],
@@ -83,4 +84,36 @@ pub(super) fn read_all(model: &mut Model, database: u8) -> Vec<(Command, Leeway)
         );
     }
     reads
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::rc::Rc;
+
+    use skein_data::SlotMap;
+
+    use super::super::plan::Plan;
+    use super::super::rows::{ROWS, Template};
+    use super::super::shapes::Drafter;
+    use super::super::unit::{Form, Unit};
+    use super::*;
+
+    /// A template with a slip in it would fail in the model as well, and test nothing.
+    #[test]
+    fn every_template_can_succeed() {
+        let rng = &mut Rng::new(0);
+        let plan = Plan { is_mortal: false, ..Plan::draw(0, &SlotMap::even(3), rng) };
+        for (name, text) in ROWS.iter().flat_map(|&(name, texts)| texts.split(';').map(move |it| (name, it)))
+        {
+            let form = if Template::new(name, text).has('B') { Form::Block } else { Form::Alone };
+            let succeeds = |_| {
+                let (mut names, mut model) = (BTreeSet::new(), Model::new(plan.home));
+                let shape = Drafter::new(&plan, (0, None), &mut names, rng).draw((name, text), form);
+                names.iter().flat_map(|name| fill(name, 1, false, rng)).for_each(|it| _ = model.ask(&it));
+                model.run(&Unit::new(&Rc::new(shape.unwrap()), 1, 0, 0), true).is_ok()
+            };
+            assert!((0..200).any(succeeds), "{name} {text}");
+        }
+    }
 }

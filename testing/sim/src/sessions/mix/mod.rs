@@ -57,6 +57,8 @@ struct Wave {
     clients: usize,
     depth: usize,
     units: usize,
+    /// The hot shard is paused meanwhile, so that the other withdraws what can do without it.
+    has_outage: bool,
 }
 
 pub(crate) struct Mix {
@@ -111,6 +113,11 @@ impl Mix {
         for aim in [Aim::Hot, Aim::Watched, Aim::Blind] {
             wanted.extend([Form::Script, Form::BesideScript].map(|form| (aimed, form, Some(aim))));
         }
+        wanted.push((aimed, Form::Script, Some(Aim::Outbox)));
+        wanted.push((aimed, Form::ScriptInBlock, Some(Aim::Hot)));
+        if plan.sale == Sale::SoldOut {
+            wanted.extend(plan.rows.repeat(2).into_iter().map(|row| (row, Form::Script, Some(Aim::Hot))));
+        }
         let mut draw = |(row, form, aim), rng: &mut Rng| {
             let draw = |train| Drafter::new(plan, (train, aim), names, rng).draw(row, form).map(Rc::new);
             Vec::from_iter((0..plan.trains()).filter_map(draw))
@@ -128,14 +135,23 @@ impl Mix {
             if is_mixed && plan.allows_lone_commands() && rng.percent(40) {
                 shapes.push(lone_shapes[rng.index(lone_shapes.len())].clone());
             }
+            let is_tidy = (next.1, next.2) == (Form::Script, Some(Aim::Hot));
             let (clients, depth, units) = match plan.sale {
+                Sale::Share if matches!(next.2, Some(Aim::Hot | Aim::Blind)) => (2, 36, 144),
                 Sale::Share => (2, 36, 72),
+                Sale::SoldOut if is_tidy => (4, 5, 80),
                 Sale::SoldOut => (2, rng.pick(&[6, 12]), 48),
                 Sale::Turn => rng.pick(&[(6, 1, 24), (3, 4, 36)]),
                 Sale::JointBatch => (CLIENTS, 1, 36),
                 _ => rng.pick(&[(CLIENTS, 1, 48), (6, 1, 36), (6, 1, 36), (3, 4, 36)]),
             };
-            waves.push(Wave { shapes, clients, depth, units });
+            waves.push(Wave {
+                shapes,
+                clients,
+                depth,
+                units,
+                has_outage: is_tidy && plan.sale == Sale::SoldOut,
+            });
         }
     }
 
@@ -196,7 +212,7 @@ impl Mix {
 
     fn run_wave(&mut self, world: &mut World, wave: &Wave) -> CheckResult {
         world.paths.iter_mut().for_each(|paths| paths.has_pipelines = wave.depth > 1);
-        let has_fault = self.plan.weather != Weather::Calm && self.rng.percent(35);
+        let has_fault = wave.has_outage || (self.plan.weather != Weather::Calm && self.rng.percent(30));
         let mut fault = has_fault.then(|| (self.rng.index(wave.units), self.rng.index(15)));
         let mut sent = 0;
         while sent < wave.units || self.lines.iter().any(|&line| self.crowd.is_waiting(line)) {
@@ -221,7 +237,7 @@ impl Mix {
             match &mut fault {
                 Some((unit, 0)) if *unit < sent => {
                     fault = None;
-                    self.inject(world);
+                    self.inject(world, wave.has_outage);
                 }
                 Some((unit, ticks)) if *unit < sent => *ticks -= 1,
                 _ => {}
@@ -235,6 +251,7 @@ impl Mix {
     }
 
     fn tick(&mut self, world: &mut World) -> CheckResult {
+        world.checkers.lifetimes.oldest_sent_us = self.crowd.oldest_awaited().map(|unit| unit.sent_us);
         self.wait(world, TICK_US)?;
         if let Some(unit) = self.crowd.oldest_awaited() {
             ensure!(
@@ -248,12 +265,16 @@ impl Mix {
     }
 
     /// Most faults strike at the shards of the sale.
-    fn inject(&mut self, world: &mut World) {
+    fn inject(&mut self, world: &mut World, is_outage: bool) {
         let Self { rng, plan, faults, .. } = self;
-        let step = rng.pick(&[0, 0, 0, 1, 1, 2]);
+        let step = if is_outage { 0 } else { rng.pick(&[0, 0, 0, 1, 1, 2]) };
         let own_slot = Database::ALL[usize::from(plan.home)].slot().filter(|_| step == 0);
         let slot = own_slot.unwrap_or(slot_of(plan.tags[step].as_bytes()));
         match (plan.weather, rng.index(6)) {
+            _ if is_outage => {
+                let shard = world.latest_map().owner(slot);
+                world.replicas_of(shard).for_each(|node| world.pause(node, 600_000));
+            }
             (Weather::Stormy, 0) => faults.inject(rng, world),
             (Weather::Stormy, 1) => faults.inject_outage(rng, world),
             (Weather::Stormy, _) => faults.inject_at_slot(slot, &[], rng, world),

@@ -46,7 +46,7 @@ const LAP: usize = ROWS.len().div_ceil(3);
 #[rustfmt::skip]
 const AIMED: &[&str] = &[
     "publish", "pubsub", "flushall", "flushdb", "keys", "time", "require", "add", "pexpire", "hpexpire", "memory", "type", "strlen", "append",
-    "setnx", "mget", "exists", "del", "setbit", "xadd",
+    "setnx", "mget", "exists", "del", "setbit", "xadd", "set", "get",
 ];
 
 /// A database, and a tag that chooses the shard in database 0.
@@ -56,6 +56,8 @@ pub(super) type Place = (u8, Rc<str>);
 pub(super) struct Plan {
     /// The last is the one that the seed aims at.
     pub rows: Vec<Row>,
+    /// `PUBLISH`, `FLUSHDB`, both or neither. They have no shapes of their own, and join many of the others.
+    pub extras: Vec<Row>,
     pub sale: Sale,
     pub weather: Weather,
     /// The database that the clients select.
@@ -78,15 +80,28 @@ impl Plan {
         let mut rows = Vec::from_iter(all.into_iter().cycle().skip(3 * place).take(3));
         let (round, sale) = (seed as usize / Sale::ALL.len(), Sale::ALL[seed as usize % Sale::ALL.len()]);
         rows.extend(ROWS.iter().find(|row| row.0 == AIMED[round % AIMED.len()]));
-        let home = u8::from(sale != Sale::Share && rng.percent(20));
+        let is_extra =
+            |row: &Row| (row.0 == "publish" && rng.percent(30)) || (row.0 == "flushdb" && rng.percent(10));
+        let extras = ROWS.iter().copied().filter(is_extra).collect();
+        // Nothing is withdrawn from a numbered database's pipelines, and it has only one shard for two trains.
+        let home = u8::from(!matches!(sale, Sale::SoldOut | Sale::Share) && rng.percent(20));
         let hot = match Database::ALL[usize::from(home)].slot() {
             Some(slot) => slots.owner(slot),
             None => rng.index(slots.shards().into()) as ShardId,
         };
         let tags = (0..slots.shards()).map(|step| tag_on((hot + step) % slots.shards(), slots)).collect();
         let (flushed, has_lifetimes) = (rng.index(3) as u8, rng.percent(20));
-        let mut plan =
-            Self { rows, sale, weather: Weather::Calm, home, tags, flushed, has_lifetimes, is_mortal: false };
+        let mut plan = Self {
+            rows,
+            extras,
+            sale,
+            weather: Weather::Calm,
+            home,
+            tags,
+            flushed,
+            has_lifetimes,
+            is_mortal: false,
+        };
         // A unit can probe only the keys that it names, in its own database.
         plan.is_mortal = rng.percent(15) && !plan.has(&["keys", "move", "copy"]);
         plan.weather = match rng.index(5) {
@@ -98,7 +113,7 @@ impl Plan {
     }
 
     pub fn has(&self, names: &[&str]) -> bool {
-        self.rows.iter().any(|(name, _)| names.contains(name))
+        self.rows.iter().chain(&self.extras).any(|(name, _)| names.contains(name))
     }
 
     /// A **train** is a hot counter and all keys of the units that take their numbers there.

@@ -11,6 +11,9 @@ use crate::rng::Rng;
 /// The string `z`, as Redis dumps it.
 const DUMPED: &str = "\x00\x01z\x09\x00\u{e5}\u{90}\u{c0}\x57\u{e9}\u{ea}\x56\u{a2}";
 
+/// It is in the names of an [aimed](Aim) shape's keys.
+pub(super) const AIMED: &str = ":aimed";
+
 /// No run lasts this long.
 const RUN_S: i64 = 1_000;
 
@@ -46,15 +49,18 @@ enum Site {
     Script,
 }
 
-/// Where a row must be to take the sale's path. Such a shape has no other row, and no key of the wrong type.
+/// Where a row must be to take the sale's path. Such a shape has no other row, and its keys are apart from the others, with the right types
+/// and without lifetimes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Aim {
-    /// On the hot shard.
+    /// On the hot shard. In a script, it stands between a blind write and a read.
     Hot,
     /// Where the sale goes, on a key that all clients read.
     Watched,
     /// There too, on a key of the client's own, with its reply dropped.
     Blind,
+    /// The same, on a key that all clients write.
+    Outbox,
 }
 
 /// Whether a row can have this form. Under a token it may yet be left out.
@@ -80,12 +86,13 @@ impl<'a> Drafter<'a> {
         };
         let (stray_percent, shared_percent, dropping_percent) = match aim {
             None => (rng.pick(strays), rng.pick(&[0, 30, 80]), rng.pick(&[10, 50, 90])),
-            Some(Aim::Hot) => (0, 50, 50),
+            Some(Aim::Hot) => (0, 50, 30),
             Some(Aim::Watched) => (100, 100, 0),
             Some(Aim::Blind) => (100, 0, 100),
+            Some(Aim::Outbox) => (100, 100, 100),
         };
         let shape = Shape { train, ..Shape::default() };
-        let (is_mortal, reads_ttl, keys) = (plan.is_mortal, false, Vec::new());
+        let (is_mortal, reads_ttl, keys) = (plan.is_mortal && aim.is_none(), false, Vec::new());
         Self {
             plan,
             rng,
@@ -131,10 +138,9 @@ impl<'a> Drafter<'a> {
         let (mut inside, mut beside) = (Vec::new(), Vec::new());
         if matches!(form, Form::Script | Form::ScriptInBlock) { &mut inside } else { &mut beside }
             .push(template);
-        for _ in 0..if self.is_mortal || self.aim.is_some() { 0 } else { self.rng.pick(&[0, 0, 1, 1, 2, 4]) }
-        {
+        for row in self.other_rows() {
             let is_inside = form == Form::Script || (form != Form::Block && self.rng.percent(70));
-            let row = self.rng.pick(&self.plan.rows);
+
             let other = self.template(row, if is_inside { Form::Script } else { Form::Block });
             let list = if is_inside { &mut inside } else { &mut beside };
             list.extend(other.filter(|it| {
@@ -143,6 +149,14 @@ impl<'a> Drafter<'a> {
         }
         self.assemble(form, &inside, &beside);
         Some(self.shape)
+    }
+
+    fn other_rows(&mut self) -> Vec<Row> {
+        let Self { plan, rng, .. } = self;
+        let count = if self.is_mortal { 0 } else { rng.pick(&[0, 0, 1, 1, 2, 4]) };
+        let mut rows = Vec::from_iter((0..count).map(|_| rng.pick(&plan.rows)));
+        rows.extend(plan.extras.iter().filter(|_| rng.percent(60)));
+        if self.aim.is_some() { Vec::new() } else { rows }
     }
 
     fn template(&mut self, row: Row, form: Form) -> Option<Template> {
@@ -155,7 +169,9 @@ impl<'a> Drafter<'a> {
     }
 
     fn assemble(&mut self, form: Form, inside: &[Template], beside: &[Template]) {
-        let is_gated = self.plan.sale == Sale::SoldOut && form != Form::Block && beside.is_empty();
+        // Those that are sold out at one count have no order, so they may neither write nor see a key end.
+        let is_gated =
+            self.plan.sale == Sale::SoldOut && form != Form::Block && beside.is_empty() && !self.is_mortal;
         let (mut script, mut before, mut after) = (self.sale(form, is_gated), Vec::new(), Vec::new());
         for (at, &template) in inside.iter().enumerate() {
             let is_early = !is_gated && !template.name.starts_with("flush") && self.rng.percent(15);
@@ -173,7 +189,7 @@ impl<'a> Drafter<'a> {
         }
         if self.aim == Some(Aim::Watched) {
             let reads = self.keys.iter().map(|(key, _)| Call::new(&["EXISTS", key], Use::Returned));
-            script.extend(reads.flat_map(|read| self.in_database(0, read)).filter(|_| !self.is_mortal));
+            script.extend(reads.flat_map(|read| self.in_database(0, vec![read])));
         }
         if self.is_mortal {
             let (probes, lifetime) = self.probes();
@@ -209,7 +225,7 @@ impl<'a> Drafter<'a> {
             (Sale::SoldOut, _) => Call::new(&["GET", &away("fare")], Use::Returned),
             (Sale::Turn | Sale::JointBatch, _) => write(&["SET", &away("order<k>"), "<u>"]),
         };
-        let elsewhere = self.in_database(0, elsewhere);
+        let elsewhere = self.in_database(0, vec![elsewhere]);
         match is_gated {
             true => [elsewhere, vec![Call::new(&["GET", counter], Use::Gate)], calls].concat(),
             false => [calls, elsewhere].concat(),
@@ -244,19 +260,26 @@ impl<'a> Drafter<'a> {
             .into()
     }
 
-    fn in_database(&self, database: u8, call: Call) -> Vec<Call> {
+    fn in_database(&self, database: u8, calls: Vec<Call>) -> Vec<Call> {
         let select = |database: u8| Call::new(&["SELECT", &database.to_string()], Use::Dropped);
         if database == self.plan.home {
-            vec![call]
+            calls
         } else {
-            vec![select(database), call, select(self.plan.home)]
+            [vec![select(database)], calls, vec![select(self.plan.home)]].concat()
         }
     }
 
     fn selected_calls(&mut self, template: Template, site: Site, is_sure: bool) -> Vec<Call> {
         let (database, call) = self.call(template, site, is_sure);
-        let when = call.when;
-        let mut calls = self.in_database(database, call);
+        let (when, mut calls) = (call.when, vec![call]);
+        // A script's run keeps a blind write for later, and must still put the call between that and a read of its key.
+        if site == Site::Script && !self.is_mortal && (self.aim == Some(Aim::Hot) || self.rng.percent(15)) {
+            let own = self.keys.last().filter(|(key, kind)| *kind == 'S' && calls[0].words.contains(key));
+            let key = own.map(|it| it.0.clone()).unwrap_or_else(|| self.key('S', database, site));
+            calls.insert(0, Call::new(&["SET", &key, "<n>"], Use::Dropped));
+            calls.push(Call::new(&["GET", &key], Use::Returned));
+        }
+        let mut calls = self.in_database(database, calls);
         if template.name == "flushall" || (template.name == "flushdb" && database == self.plan.home) {
             // The numbers go on from one that no other unit can leave.
             let counter = self.plan.counter(self.shape.train);
@@ -342,7 +365,8 @@ impl<'a> Drafter<'a> {
             _ if self.rng.percent(self.shared_percent) => self.rng.pick(&["s0", "s0", "s1"]),
             _ => "c<c>",
         };
-        let key = format!("{}{}:{kind}:{scope}", self.place(Some(database)).1, self.shape.train);
+        let apart = if self.aim.is_some() { AIMED } else { "" };
+        let key = format!("{}{}:{kind}{apart}:{scope}", self.place(Some(database)).1, self.shape.train);
         self.names.insert((database, key.clone(), kind));
         self.keys.extend((kind != 'C').then(|| (key.clone(), kind)));
         key

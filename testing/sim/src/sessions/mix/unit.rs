@@ -169,6 +169,18 @@ impl Shape {
 }
 
 impl Unit {
+    pub fn new(shape: &Rc<Shape>, number: usize, client: usize, sent_us: u64) -> Self {
+        Self {
+            shape: shape.clone(),
+            number,
+            client,
+            sent_us,
+            is_pipelined: false,
+            reply: None,
+            answered_us: u64::MAX,
+        }
+    }
+
     /// Replaces the markers that its client knows.
     pub fn fill(&self, word: &str) -> String {
         if !word.contains('<') {
