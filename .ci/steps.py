@@ -79,7 +79,6 @@ def real_processes() -> list[Step]:
         real("tests", f"{TEST} --no-fail-fast", weight=3),
         # The lint installs packages in a folder of these scripts.
         real("stock-clients", f"scripts/stock-clients --skein {SKEIN} --port 14400", "lint"),
-        real("known-bugs", f"testing/known-bugs/run --skein {SKEIN} --port 15000"),
         real("rolling-previous", with_previous(f"{TEST} --test cluster rolling::"), "build-previous"),
         real("load-balancer", f"scripts/load-balancer --skein {SKEIN} --port 14200 --basic --untimed"),
         check("check", "--duration 45s"),
@@ -134,6 +133,8 @@ def quiet_tests() -> list[Step]:
     # These excuse refusals on a busy machine, so they run a second time here.
     excusing = {"race": "race_for_a_stock_on_two", "upgrade": "under_contending_clients", "restart": "for_two_commands_at_once"}
     return [
+        # These cases flood disks and cores, which would fail any test beside them.
+        Step("known-bugs", QUIET, f"testing/known-bugs/run --skein {SKEIN} --port 12000", ("sync",)),
         Step("alone", QUIET, f"sync; {alone} --ignored", ("sync",)),
         Step("alone-previous", QUIET, with_previous(f"{alone} --ignored rolling::"), ("sync", "build-previous")),
         *(

@@ -72,6 +72,7 @@ The `Status:` line under each title says whether the entry still applies.
 
 ## The protocol
 
+- [One rule for replacing a script's run](replacing-a-run.md)
 - [Weave Skeen's algorithm into Paxos, or stack it on top?](weaving.md)
 - [When does a shard vote?](votes-beside-acks.md)
 - [Reads that neither starve nor throttle](reads.md)
@@ -192,6 +193,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 
 ## The code
 
+- [An operation's properties come from one function](op-traits.md)
 - [Which threads a node has](threads.md)
 - [One way to run: fixed threads, and batching that clocks itself](one-way-to-run.md)
 - [Model reviews of the code](reading-the-code.md)
@@ -228,6 +230,8 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 ## Commands and clients
 
 - [Corner cases that the manual leaves out](corner-cases.md)
+- [Large scripts](large-scripts.md)
+- [Secret seeds for hash tables](secret-seeds.md)
 - [RESP as the door](resp-as-the-door.md)
 - [Parsing requests: a crate, or our own](resp-parser.md)
 - [Pipelined commands](pipelined-commands.md)
@@ -308,6 +312,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 
 ## Operating
 
+- [What security still lacks](limits-of-security.md)
 - [Running a cluster on one machine](local-cluster.md)
 - [`skein import`](import.md)
 - [Backups, restores and exports](backups.md)

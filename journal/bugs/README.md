@@ -5,6 +5,13 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Acknowledged writes were lost or undone
 
+- [A `RENAME` that meets an upgrade drops its fields' TTLs](rename-across-a-level-drops-fields-ttls.md)
+- [A prune deletes the base of a backup that it cannot read just then](prune-deletes-the-base-of-an-unreadable-run.md)
+- [An import overlooks the deadlines of fields](import-overlooks-fields-deadlines.md)
+- [An import by a restricted user leaves out a database](import-omits-a-restricted-users-database.md)
+- [A failover left half of an acknowledged sale](failover-skips-half-a-sale.md)
+- [A batch of an interrupted import lands after the next import](dead-imports-batch-lands-late.md)
+- [A following backup saved nothing while one shard was down](backup-saves-nothing-while-a-shard-is-down.md)
 - [Two operators could make two shards of one number](rival-additions-both-commit.md)
 - [The Rust client moved to another cluster](rust-client-moves-to-another-cluster.md)
 - [The planned replacement of a live server lost popped elements](replaced-server-loses-popped-elements.md)
@@ -139,6 +146,16 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [A script could be answered from records of two moments](withdrawal-leaves-records-of-two-moments.md)
+- [A subscriber misses keyspace events, and stays connected](subscriber-silently-misses-key-events.md)
+- [A subscriber misses all keyspace events of some shards](subscriber-misses-all-events-of-some-shards.md)
+- [A `SET` with a passed deadline failed the watches of a missing key](set-with-a-passed-deadline-failed-a-watch.md)
+- [A pipelined script was refused, and applied all the same](refused-pipelined-script-was-applied.md)
+- [`PUBLISH` counts no subscriber just after level 4 is activated](publish-counts-nobody-after-finalize.md)
+- [A key that is overwritten just after its end has no expiry](overwritten-key-has-no-expiry.md)
+- [The feed does not name the last fields of a hash](last-hold-ends-without-its-seat.md)
+- [Key outlives its deadline after a power cut](key-outlives-its-deadline-after-a-power-cut.md)
+- [`EXEC` tested its condition in the database that its block had selected](exec-tested-its-condition-in-another-database.md)
 - [A preempted event loop could show a key after its end](preempted-turn-serves-at-an-old-time.md)
 - [Fields that ended close together were seen for up to 100 ms more](crowded-fields-end-late.md)
 - [A reader of 0.3.0 took the writes of database 1 for those of database 0](old-reader-mixes-the-databases.md)
@@ -241,6 +258,14 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Security holes
 
+- [Without `CONFIG_INET_DIAG`, an unlocked node gave every local user all rights](unlocked-node-admits-all-without-inet-diag.md)
+- [Subscriptions kept their first user's rights after `AUTH` as another](subscriptions-outlive-their-user.md)
+- [A restricted user could learn the names of hidden keys](restricted-user-learns-hidden-names.md)
+- [A node with a private address served on its public one too](node-listens-on-every-address.md)
+- [A missing space in `users.toml` lifts a restriction](edited-users-file-lifts-a-restriction.md)
+- [Some denied admin commands were missing from the audit trail, or shown as allowed](denied-admin-commands-are-not-audited.md)
+- [A `users.toml` that is cut short lifts a restriction](cut-users-file-lifts-a-restriction.md)
+- [Eight crafted names kept a chosen one out of a set](crafted-names-lock-a-member-out.md)
 - [`skein up` gave every user of the machine all rights](any-local-user-gets-in.md)
 - [A server that began as a spare kept a valid spare's key](spares-key-outlives-its-server.md)
 - [Another local user could leave a node without a seal](another-user-takes-the-folder-of-seals.md)
@@ -258,6 +283,14 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Clients could stop a node or a shard
 
+- [Three ways in which subscribers stall a shard](subscribers-stall-a-shard.md)
+- [Small databases use up the open files](small-databases-use-up-the-open-files.md)
+- [A script with a flush stopped nodes, or was never answered](script-with-a-flush-stopped-nodes.md)
+- [A hot sale with a `PUBLISH` stopped a shard](revised-part-loses-its-count.md)
+- [Colliding field names in a hot script stopped a shard](lent-collision-stops-a-shard.md)
+- [Key events on many ranges stall a shard](key-events-on-many-ranges-stall-a-shard.md)
+- [Frequent `FLUSHDB` stalls a failover](frequent-flushdb-stalls-a-failover.md)
+- [Burst of `FLUSHDB` stops a shard](burst-of-flushdb-stops-a-shard.md)
 - [Pipelined scripts that required an ended field stopped their node](foreseen-decline-reads-at-time-zero.md)
 - [Deleting keys with long names can stop a full shard](deletes-stop-a-full-shard.md)
 - [Idle blocked clients used up a leader's memory](blocked-clients-outgrow-the-memory-bound.md)
@@ -286,6 +319,11 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A shard stopped, or a replica never healed
 
+- [Two bad pages cost the whole store](two-bad-pages-cost-the-whole-store.md)
+- [One cut link shuts a site out](one-cut-link-shuts-a-site-out.md)
+- [A restore that was aimed at a live cluster closed it](mistaken-restore-closes-a-live-cluster.md)
+- [An abandoned restore could close a cluster much later](late-step-of-a-restore-closes-a-cluster.md)
+- [Far site can never connect](far-site-can-never-connect.md)
 - [A hot sale that wrote to an ended field stopped its shard](revised-write-meets-a-due-field.md)
 - [A hash whose due fields cost too much to remove stopped for good](large-removal-of-fields-fails-for-ever.md)
 - [The systemd unit could not start a node](unit-cannot-start-its-node.md)
@@ -370,6 +408,10 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## A failed shard held up healthy ones
 
+- [Short cut holds a hot key for seconds](short-cut-holds-a-hot-key-for-seconds.md)
+- [Shared turn holds buyers of healthy shards](shared-turn-holds-buyers-of-healthy-shards.md)
+- [Shard that fails in a flush stops all others](shard-that-fails-in-a-flush-stops-all-others.md)
+- [Pipelined publish locks a numbered database](pipelined-publish-locks-a-numbered-database.md)
 - [While one shard was down, a healthy one stopped giving lifetimes](keys-in-doubt-stop-lifetimes.md)
 - [A `PUBLISH` in doubt delayed a healthy shard's other channels](message-in-doubt-delays-other-channels.md)
 - [The Rust client waited for a shard that did not have its key](rust-client-needs-an-unrelated-shard.md)
@@ -393,6 +435,18 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [A script that caught the errors of `HTTL` was always refused](script-that-caught-httl-errors-was-refused.md)
+- [Sale of several trains collapses](sale-of-several-trains-collapses.md)
+- [`MGET` of expiring keys is refused](mget-of-expiring-keys-is-refused.md)
+- [Lone sale is refused after a rush](lone-sale-is-refused-after-a-rush.md)
+- [At level 5, an import cannot replace large strings by hashes](import-cannot-replace-large-strings.md)
+- [A hash with a field's TTL could not be copied, if it had an unlucky size](hash-with-a-field-ttl-could-not-be-copied.md)
+- [Flushed cache keeps a shard from being removed](flushed-cache-keeps-a-shard-from-being-removed.md)
+- [Far site is never safe to stop](far-site-is-never-safe-to-stop.md)
+- [Ended fields make a hash unreadable](ended-fields-make-a-hash-unreadable.md)
+- [Crowd of searching scripts is never refused](crowd-of-searching-scripts-is-never-refused.md)
+- [Backup of a large database starts over](backup-of-a-large-database-starts-over.md)
+- [Backup gives up on a short outage of S3](backup-gives-up-on-a-short-outage-of-s3.md)
 - [A deserted move blocked all others while leaders kept changing](deserted-move-outlasts-short-terms.md)
 - [A few runaway scripts get other long ones refused](runaways-get-long-scripts-refused.md)
 - [A pipeline's blocking pops run one by one after a shard has failed briefly](pops-run-singly-after-a-failure.md)
@@ -514,6 +568,14 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
+- [Second backup hides a dead one](second-backup-hides-a-dead-one.md)
+- [Restart silences a dead backup and feed](restart-silences-a-dead-backup-and-feed.md)
+- [Removed shard pages as not serving](removed-shard-pages-as-not-serving.md)
+- [One rider's name stops the railway example's confirmations](long-name-stops-the-examples-letters.md)
+- [HAProxy config rejects nodes with IP addresses](haproxy-config-rejects-nodes-with-ip-addresses.md)
+- [HAProxy config loses servers that change address](haproxy-config-loses-servers-that-change-address.md)
+- [Each database keeps its own garbage](each-database-keeps-its-own-garbage.md)
+- [Backups and restores dropped a far node's answer without a word](backup-drops-a-far-nodes-answer.md)
 - [A repeated import did not compare fields' deadlines](import-ignores-fields-deadlines.md)
 - [A stalled server that `skein replace --cancel` cannot reach stays closed to clients](cancel-misses-a-stalled-server.md)
 - [A backup failed on a narrow link, and on a locked bucket](backup-fails-on-a-narrow-link.md)

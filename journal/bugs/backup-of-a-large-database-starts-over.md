@@ -16,4 +16,4 @@ With CONTROL=1 the keys are in database 0. This takes about three minutes.
 
 ## Test
 
-`testing/known-bugs/backup-of-a-large-database-starts-over.py` is expected to fail.
+`testing/known-bugs/backup-of-a-large-database-starts-over.py` shows it. That depends on the machine's speed, so CI does not run it.

@@ -16,4 +16,4 @@ With CONTROL=1 the connections send `DEL` instead.
 
 ## Test
 
-`testing/known-bugs/burst-of-flushdb-stops-a-shard.py` is expected to fail.
+`testing/known-bugs/burst-of-flushdb-stops-a-shard.py` shows it. That depends on the machine's speed, so CI does not run it.

@@ -16,4 +16,4 @@ CONTROL=1 lets only 2,000 fields end.
 
 ## Test
 
-`testing/known-bugs/ended-fields-make-a-hash-unreadable.py` is expected to fail.
+`testing/known-bugs/ended-fields-make-a-hash-unreadable.py` shows it. That depends on the machine's speed, so CI does not run it.

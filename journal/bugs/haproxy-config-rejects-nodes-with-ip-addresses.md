@@ -1,4 +1,4 @@
-# HAProxy config rejects nodes with ip addresses
+# HAProxy config rejects nodes with IP addresses
 
 Status: open. A model testing 0.4.0 as users would found it. No fix has been tried.
 
