@@ -72,7 +72,7 @@ const IMPOSSIBLE: &[(&[&str], &[Path], &str)] = {
     const SCRIPTED: &[Path] = &[AsSent, RunAgain, Decided, Revised, Lent, Shared, InTurn, Joint];
     &[
         (&["RequireBefore", "Msetnx"], Path::ALL, "only old logs have it"),
-        (&["Large"], Path::ALL, "only a slow script has it, and only the nemesis sends those"),
+        (&["Large"], &[Plain, RunAgain, Decided, Revised, Lent, Shared, Joint], "only a slow script has it, which goes alone, and which no leader runs"),
         (&["Eval"], Path::ALL, "a run replaces it before anything is sent"),
         (&["Walk", "Control"], SCRIPTED, "it is the only step of its transaction"),
         (&["Version", "Missed"], SCRIPTED, "it belongs to a WATCH or a woken XREAD, which no block or script can have"),

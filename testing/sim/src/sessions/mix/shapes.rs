@@ -91,7 +91,8 @@ impl<'a> Drafter<'a> {
             Some(Aim::Blind) => (100, 0, 100),
             Some(Aim::Outbox) => (100, 100, 100),
         };
-        let shape = Shape { train, ..Shape::default() };
+        let is_slow = plan.sale == Sale::Turn && aim == Some(Aim::Outbox);
+        let shape = Shape { train, is_slow, ..Shape::default() };
         let (is_mortal, reads_ttl, keys) = (plan.is_mortal && aim.is_none(), false, Vec::new());
         Self {
             plan,

@@ -71,6 +71,8 @@ pub(super) struct Shape {
     pub taker: Option<usize>,
     pub items: Vec<Item>,
     pub is_block: bool,
+    /// Its script needs a background thread.
+    pub is_slow: bool,
     /// The tag of its token.
     pub token: Option<String>,
     pub watched: Option<String>,
@@ -155,7 +157,14 @@ impl Shape {
             Item::Command(call) => call.words.clone(),
             Item::Script(calls) => {
                 let body = Vec::from_iter(calls.iter().map(Call::lua)).join(" ");
-                words(&["EVAL", &format!("local n,h,out=0,0,{{0}} {body} return out"), "0", "<c>", "<u>"])
+                let delay = if self.is_slow { "for _=1,3e5 do end " } else { "" };
+                words(&[
+                    "EVAL",
+                    &format!("{delay}local n,h,out=0,0,{{0}} {body} return out"),
+                    "0",
+                    "<c>",
+                    "<u>",
+                ])
             }
         }));
         commands.extend(self.is_block.then(|| match &self.absent {
