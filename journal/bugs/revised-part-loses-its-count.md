@@ -14,7 +14,7 @@ Three places made revisions: a new run, `drop_lent_reads` and `rule_out_dates`. 
 
 ## Fix
 
-A shard takes its revision in one place, `Proposed::revised_part`, which keeps the counts of the logged proposal. That covers every source of revisions at any level, and the entries that 0.4.0 has logged: a shard that it left stopped serves again, with all its sales.
+A shard takes its revision in one place, `Proposed::revised_part`, which keeps the counts of the logged proposal. That covers every source of revisions at any level, and the entries that 0.4.0 has logged: a shard that it left stopped serves again. It can still lack a sale, because the leader's stop was a failover, and its successor may have [skipped that](failover-skips-half-a-sale.md). A model testing the rescue saw this in 4 of 38 stops.
 
 Replicas of 0.4.0 would still stop. So below level 5 a request that asks for a count is neither revised nor lent.
 

@@ -90,36 +90,56 @@ pub fn journey(slots: &SlotMap) -> Prepared {
     request
 }
 
-/// Only the second of two sales has new steps. Its outcome gets out, and then the decider loses both.
+/// Only the second of two sales has new steps. Its outcome gets out, and then the decider loses both. Returns the lender.
+fn lose_two_sales(lender_restarts: bool) -> (UncheckedCluster, NodeId) {
+    let settings = Settings { run_scripts: Some(rerun), ..Settings::new(SlotMap::even(3), 1) };
+    let (slots, mut cluster) = (settings.slots.clone(), UncheckedCluster::new(settings));
+    let [decider, lender] = [0, 1].map(|shard| NodeId { shard, replica: 0 });
+    cluster.run(3_000);
+    assert!(cluster.ask(decider, &[0, 1, 2], Op::Delete, 100).is_some());
+    cluster.run(3_000);
+    let old = cluster.disk(decider);
+    cluster.loses = |message| matches!(message, Message::Evidence(Evidence::Outcome(_, Outcome::Decided(it))) if it.revisions.is_empty());
+    cluster.submit(decider, journey(&slots));
+    cluster.run(1);
+    let second = cluster.submit(decider, journey(&slots));
+    assert!(matches!(cluster.answer(second, 20), Some(Answer::Committed(_))));
+    cluster.run(2);
+    cluster.loses = |_| false;
+    if lender_restarts {
+        cluster.restart(lender);
+    }
+    cluster.start_on(decider, old);
+    cluster.replica(decider).unsafe_recover(2, Default::default());
+    cluster.run(5_000);
+    (cluster, lender)
+}
+
 #[test]
 fn a_lender_holds_a_sale_whose_predecessor_its_decider_has_lost() {
     for lender_restarts in [false, true] {
-        let settings = Settings { run_scripts: Some(rerun), ..Settings::new(SlotMap::even(3), 1) };
-        let (slots, mut cluster) = (settings.slots.clone(), UncheckedCluster::new(settings));
-        let [decider, lender] = [0, 1].map(|shard| NodeId { shard, replica: 0 });
-        cluster.run(3_000);
-        assert!(cluster.ask(decider, &[0, 1, 2], Op::Delete, 100).is_some());
-        cluster.run(3_000);
-        let old = cluster.disk(decider);
-        cluster.loses = |message| matches!(message, Message::Evidence(Evidence::Outcome(_, Outcome::Decided(it))) if it.revisions.is_empty());
-        cluster.submit(decider, journey(&slots));
-        cluster.run(1);
-        let second = cluster.submit(decider, journey(&slots));
-        assert!(matches!(cluster.answer(second, 20), Some(Answer::Committed(_))));
-        cluster.run(2);
-        cluster.loses = |_| false;
-        if lender_restarts {
-            cluster.restart(lender);
-        }
-        cluster.start_on(decider, old);
-        cluster.replica(decider).unsafe_recover(2, Default::default());
-        cluster.run(5_000);
-        let [id] = cluster.status(lender).held[..] else { panic!("nothing is held") };
+        let (mut cluster, lender) = lose_two_sales(lender_restarts);
+        assert_eq!(cluster.status(lender).held.len(), 1);
         assert_eq!(cluster.ask(lender, &[1], Op::Get, 5_000), None);
-        cluster.forces = true;
-        cluster.restart(lender);
-        cluster.replica(lender).force(vec![format!("{id:?}")]);
-        cluster.run(5_000);
+        force_held(&mut cluster, lender);
         assert!(cluster.status(lender).held.is_empty() && cluster.ask(lender, &[1], Op::Get, 100).is_some());
     }
+}
+
+fn force_held(cluster: &mut UncheckedCluster, node: NodeId) {
+    let names = Vec::from_iter(cluster.status(node).held.iter().map(|id| format!("{id:?}")));
+    cluster.forces = true;
+    cluster.restart(node);
+    cluster.replica(node).force(names);
+    cluster.run(5_000);
+}
+
+/// See journal/bugs/new-leader-drops-a-held-part.md.
+#[test]
+#[should_panic(expected = "the held part is dropped")]
+fn a_forced_recoverys_held_part_is_forced_after_a_restart() {
+    let (mut cluster, lender) = lose_two_sales(false);
+    assert_eq!(cluster.status(lender).held.len(), 1);
+    force_held(&mut cluster, lender);
+    assert_eq!(cluster.forced, 1, "the held part is dropped");
 }
