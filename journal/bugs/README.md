@@ -5,6 +5,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Acknowledged writes were lost or undone
 
+- [After a forced recovery, a new leader drops a held part](new-leader-drops-a-held-part.md)
 - [A `RENAME` that meets an upgrade drops its fields' TTLs](rename-across-a-level-drops-fields-ttls.md)
 - [A prune deletes the base of a backup that it cannot read just then](prune-deletes-the-base-of-an-unreadable-run.md)
 - [An import overlooks the deadlines of fields](import-overlooks-fields-deadlines.md)
