@@ -414,7 +414,7 @@ impl Holds {
         Ok(())
     }
 
-    /// No event is made up, early or repeated, and only a fault may lose one.
+    /// No event is made up, early or repeated, and only a subscriber that a fault has disconnected may lack one.
     fn audit_events(&self, subscriber: Connection) -> CheckResult {
         for hash @ Hash { name, lifetimes_ms, .. } in &self.record.hashes {
             let (Some(began_ms), key) = (hash.began_ms, &format!("{name}key")) else { continue };

@@ -66,6 +66,9 @@ const TWO_SHARDS: &str = "XREAD BLOCK 0 STREAMS {a} {b} 0 0";
 const IN_GROUP: &str = "XREADGROUP GROUP g c BLOCK 0 STREAMS {b} >";
 const ADD: &str = "XADD {b} 1-1 f first";
 
+/// The longest that a removal waits for a silent reader on these links, with the sweep that ends its wait.
+const WAIT_MS: u64 = 34;
+
 impl Clients {
     fn new() -> TestResult<Self> {
         let mut clients = Self { cluster: TestCluster::new(settings(2))?, sessions: Sessions::default() };
@@ -179,11 +182,12 @@ fn a_reader_that_misses_a_removed_entry_gets_the_next() -> TestResult {
 #[test]
 fn so_does_one_that_misses_it_through_a_pause_or_a_failover() -> TestResult {
     for read in [ONE_STREAM, TWO_STREAMS, TWO_SHARDS, IN_GROUP] {
-        for writes in [[ADD, "XTRIM {b} MAXLEN 0"], ["PEXPIRE {b} 30", ADD]] {
+        for (writes, most_ms) in [([ADD, "XTRIM {b} MAXLEN 0"], 10 + WAIT_MS), (["PEXPIRE {b} 30", ADD], 20)]
+        {
             for fails_over in [false, true] {
                 check_reader_goes_on(read, |clients| {
                     clients.cluster.world.pause(node("s1b")?, 100 * DELAY_US);
-                    clients.time_ms(&writes, 60)?;
+                    clients.time_ms(&writes, most_ms)?;
                     if fails_over {
                         clients.cluster.world.crash(node("s0a")?, 0);
                     }
@@ -226,18 +230,20 @@ fn a_slow_reader_of_one_stream_gets_an_entry_that_a_contended_script_trims() -> 
 
 #[test]
 fn a_paused_reader_delays_only_the_removal_of_its_entry_and_briefly() -> TestResult {
-    for (write, most_ms) in [
-        ("DEL {b}", 60),
-        ("FLUSHALL", 30),
-        ("XADD {b} MAXLEN 2 2-1 f second", 12),
-        ("XDEL {b} 1-0", 12),
-        ("EXPIRE {b} 9", 12),
-        ("EXPIREAT {b} 9000000000", 12),
-    ] {
-        let mut clients = Clients::new()?;
-        clients.send("s1b", &[IN_GROUP], 30)?;
-        clients.cluster.world.pause(node("s1b")?, 1_000 * DELAY_US);
-        clients.time_ms(&[ADD, write], most_ms)?;
+    let others =
+        ["XADD {b} MAXLEN 2 2-1 f second", "XDEL {b} 1-0", "EXPIRE {b} 9", "EXPIREAT {b} 9000000000"];
+    // One of several shards waits for half as long.
+    let removals =
+        REMOVALS.map(|it| (it, if matches!(it, "FLUSHALL" | "DEL {a} {b}") { 20 } else { WAIT_MS }));
+    for (write, wait_ms) in removals.into_iter().chain(others.map(|it| (it, 0))) {
+        let time_ms = |read: &str| {
+            let mut clients = Clients::new()?;
+            clients.send("s1b", &[read], 30)?;
+            clients.cluster.world.pause(node("s1b")?, 1_000 * DELAY_US);
+            clients.time_ms(&[ADD, write], 12 + wait_ms)
+        };
+        let (free_ms, held_ms) = (time_ms("PING")?, time_ms(IN_GROUP)?);
+        ensure(held_ms <= free_ms + wait_ms, (write, free_ms, held_ms))?;
     }
     Ok(())
 }
