@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use crate::change::rerun::{Writers, executor_for, expires, overwriting};
+use crate::collection::begin_member;
 use crate::executor::Executor;
 use crate::expiry::Expired;
 use crate::limits::MAX_COST_BYTES;
@@ -58,22 +59,27 @@ impl Applied {
             is_sharded: true,
             message: key.name.clone(),
         };
-        for step in part.steps.iter().filter(|step| part.control().is_none() && writers.includes(step)) {
-            // An expiry's output says what it has done, so it need not run again.
-            let names = match expires(step).map(|_| writers.output(step)) {
-                Some(Some(Output::Integer(1))) => &["expired"][..],
-                Some(Some(Output::Integer(2..))) => {
-                    thinned.insert(&step.key);
-                    &["hexpired"]
+        let steps = part.steps.iter().filter(|step| part.control().is_none() && writers.includes(step));
+        let steps = Vec::from_iter(steps);
+        'members: for steps in steps.chunk_by(|one, next| writers.member(one) == writers.member(next)) {
+            begin_member(&mut executor, steps.iter().map(|step| &step.key));
+            for &step in steps {
+                // An expiry's output says what it has done, so it need not run again.
+                let names = match expires(step).map(|_| writers.output(step)) {
+                    Some(Some(Output::Integer(1))) => &["expired"][..],
+                    Some(Some(Output::Integer(2..))) => {
+                        thinned.insert(&step.key);
+                        &["hexpired"]
+                    }
+                    Some(_) => &[],
+                    // A script may have caught the error of a step.
+                    None => events_of(&mut executor, step).unwrap_or_default(),
+                };
+                if executor.is_exhausted {
+                    break 'members;
                 }
-                Some(_) => &[],
-                // A script may have caught the error of a step.
-                None => events_of(&mut executor, step).unwrap_or_default(),
-            };
-            if executor.is_exhausted {
-                break;
+                events.extend(names.iter().map(|name| event(&step.key, name)));
             }
-            events.extend(names.iter().map(|name| event(&step.key, name)));
         }
         let emptied = self.writes.iter().filter(|(key, record)| record.is_none() && thinned.contains(key));
         events.extend(emptied.map(|(key, _)| event(key, "del")));

@@ -65,6 +65,8 @@ pub(crate) enum Effect {
     /// It has been made, and its reply waits until the channels' leaders know. So do the messages that come meanwhile.
     Confirm {
         has_added: bool,
+        /// The size of those messages.
+        held_bytes: usize,
     },
 }
 

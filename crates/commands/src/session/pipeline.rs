@@ -154,7 +154,7 @@ impl Pipeline {
                 if change.names.is_empty() {
                     return output.tail().extend_from_slice(&change.reply);
                 }
-                change.effect = Effect::Confirm { has_added: false };
+                change.effect = Effect::Confirm { has_added: false, held_bytes: 0 };
             }
             _ => {}
         }
@@ -481,7 +481,7 @@ impl Pipeline {
         };
         if change.adds() {
             self.subscriber.iter().for_each(|all| all.add(change.kind, &change.names));
-            change.effect = Effect::Confirm { has_added: true };
+            change.effect = Effect::Confirm { has_added: true, held_bytes: 0 };
         } else {
             output.tail().extend_from_slice(&change.reply);
             self.pop();

@@ -14,7 +14,7 @@ use crate::interpreter::Work;
 use crate::resp::{Protocol, Writer};
 use crate::subscribers::Subscriber;
 
-/// A reply stops waiting for the leaders once it is this large together with the messages behind it.
+/// A reply stops waiting for the leaders once the messages behind it are this large.
 const HELD_BYTES: usize = 64 << 10;
 
 impl Change {
@@ -34,10 +34,11 @@ impl Change {
     }
 }
 
-/// The reply to a change that has been made, with the messages that wait behind it.
-fn held_reply(pipeline: &mut Pipeline) -> Option<&mut Vec<u8>> {
+/// The reply to a change that has been made, with the messages that wait behind it, and their size.
+fn held_reply(pipeline: &mut Pipeline) -> Option<(&mut Vec<u8>, &mut usize)> {
     let Work::Subscribe(change) = pipeline.first_work()? else { return None };
-    (matches!(change.effect, Effect::Confirm { .. }) && !change.reply.is_empty()).then_some(&mut change.reply)
+    let Effect::Confirm { held_bytes, .. } = &mut change.effect else { return None };
+    (!change.reply.is_empty()).then_some((&mut change.reply, held_bytes))
 }
 
 impl Session {
@@ -50,7 +51,7 @@ impl Session {
     pub fn on_counted(&mut self, id: RequestId, has_room: bool) {
         match self.pipeline.first_work() {
             Some(Work::Subscribe(change))
-                if !has_room && change.effect == (Effect::Confirm { has_added: true }) =>
+                if !has_room && matches!(change.effect, Effect::Confirm { has_added: true, .. }) =>
             {
                 self.refuse_listening(id, "a shard of these channels has too many subscriptions")
             }
@@ -84,9 +85,12 @@ impl Session {
             return;
         }
         let protocol = self.interpreter.protocol();
-        if let Some(reply) = held_reply(&mut self.pipeline) {
-            if reply.len() + publication.size_bytes() <= HELD_BYTES {
-                return write_message(publication, pattern, &mut Writer { bytes: reply, protocol });
+        if let Some((reply, held_bytes)) = held_reply(&mut self.pipeline) {
+            if *held_bytes + publication.size_bytes() <= HELD_BYTES {
+                let earlier_bytes = reply.len();
+                write_message(publication, pattern, &mut Writer { bytes: reply, protocol });
+                *held_bytes += reply.len() - earlier_bytes;
+                return;
             }
             self.output.tail().append(reply);
         }

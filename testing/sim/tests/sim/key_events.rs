@@ -202,6 +202,30 @@ fn so_is_one_of_whom_a_new_leader_has_not_heard() -> TestResult {
 }
 
 #[test]
+fn a_long_reply_to_a_subscription_also_waits_until_the_gap_is_passed() -> TestResult {
+    let channels = String::from_iter((0..1_000).map(|it| format!(" __keyspace@0__:{it:040}")));
+    // Another shard stalls at each moment of the subscription, and so tells of its gap after the first event.
+    for stall_at in 0..12 {
+        let mut stage = Stage::new()?;
+        stage.send_at(WRITER, "MSET {a} 1 {b} 1 {c} 1", 100)?;
+        let subscribe = format!("SUBSCRIBE __keyspace@0__:{{b}}{channels}");
+        let subscriber = stage.send_at(("s0a", "admin"), &subscribe, 0)?;
+        for write in 0..30 {
+            if write == stall_at {
+                stage.cluster.world.pause(node("s1a")?, 15_000);
+            }
+            stage.send_at(("s0a", "admin"), "SET {b} 1 ; DEL {b}", 0)?;
+            stage.send_at(WRITER, &format!("SET {{c}}{write} 1"), 1)?;
+        }
+        stage.send_at(WRITER, "PING", 1_000)?;
+        let replies = stage.sessions.replies(subscriber);
+        ensure(!stage.sessions.has_ended(subscriber), ("it was disconnected", stall_at))?;
+        ensure(replies.last().is_some_and(|last| last.text.ends_with(" del")), replies.last())?;
+    }
+    Ok(())
+}
+
+#[test]
 fn the_gap_before_its_subscription_disconnects_nobody() -> TestResult {
     // The writes stop at each moment of the subscription, so that the last of them commits late.
     for writes in 1..60 {
@@ -253,4 +277,25 @@ fn a_key_that_its_transaction_writes_again_was_still_deleted() -> TestResult {
     stage.send("admin", "SET a 1 ; DEL a ; SET a 2 ; MULTI ; RPUSH b 1 ; LPOP b ; RPUSH b 2 ; EXEC")?;
     stage.send("admin", "SET c 1 ; RENAME c a")?;
     stage.expect(subscriber, &["__keyevent@0__:del a", "__keyevent@0__:del b", "__keyevent@0__:del c"])
+}
+
+#[test]
+fn a_set_that_a_later_block_of_a_batch_makes_anew_has_its_true_events() -> TestResult {
+    let mut stage = Stage::new()?;
+    let subscriber = stage.send("admin", "SUBSCRIBE __keyevent@0__:del")?;
+    let mut events = Vec::new();
+    for key in (0..20).map(|it| format!("{{b}}{it}")) {
+        stage.send_at(WRITER, &format!("SADD {key} old"), 50)?;
+        let sent_ms = stage.cluster.world.now_us() / 1_000;
+        let [deletion, refill] = [0, 1].map(|it| format!("MULTI ; ONCE {key}:{it} SENT {sent_ms}"));
+        let blocks = format!(
+            "{deletion} ; DEL {key} ; EXEC ; {refill} ; SADD {key} a b ; SPOP {key} ; SREM {key} a ; EXEC"
+        );
+        stage.send_at(WRITER, &blocks, 50)?;
+        let reader = stage.send_at(WRITER, &format!("EXISTS {key}"), 50)?;
+        let deletions = if stage.sessions.replies(reader)[1].text == ":1" { 1 } else { 2 };
+        events.extend(vec![format!("__keyevent@0__:del {key}"); deletions]);
+    }
+    events.sort();
+    stage.expect(subscriber, &Vec::from_iter(events.iter().map(String::as_str)))
 }
