@@ -44,7 +44,7 @@ The manual now keeps what a user acts on. The rules below are as binding, but fe
 - As in newer versions of Redis, `XREAD` takes `+` for the last entry, and `XSETID` refuses an id below a deleted one.
 - A trim with `~` removes batches of up to 100 entries, so lengths can differ from Redis's.
 - In a script, the time in the id of an `XADD *` is that of the run, up to 5 s earlier.
-- Redis always serves a stream's reader that is blocked at the moment of an `XADD`. Skein tries to: a command that would remove the newest entry waits for that reader, usually for at most 24 ms.
+- Redis always serves a stream's reader that is blocked at the moment of an `XADD`. Skein tries to: a command that would remove the newest entry waits for that reader, for at most about 35 ms on links of 1 ms.
 - The pattern `*` also matches the empty name of a channel.
 
 ### Consumer groups
@@ -61,7 +61,7 @@ The manual now keeps what a user acts on. The rules below are as binding, but fe
 - A subscriber is disconnected after about 5 s in which its node cannot reach a channel's shard. If that node's peers cannot either, a subscriber with channels on other shards stays, and gets those.
 - A subscriber counts from before the reply to its `SUBSCRIBE` until before the reply to its `UNSUBSCRIBE`.
 - Nobody waits for a silent node. Its subscribers count for 5 s more, or about a second if its connections have closed. After lost packets, or while a leader is silent, a count can be half a second behind.
-- A subscriber to keyspace events is also disconnected if a leader has written without knowing of it, as after 5 s of its node's silence. Only a name that begins with `__key` is owed them, and not the pattern `*`.
+- A subscriber to keyspace events is also disconnected if a leader has written without knowing of it, as after 5 s of its node's silence. So it is if one transaction overwrites more than about 64 MiB on a shard. Only a name that begins with `__key` is owed them, and not the pattern `*`.
 - A script's counts are from some moment during its request.
 - `PUBSUB` asks the channels' shards. `PUBSUB CHANNELS` needs all of them, and fails above 8 MiB of names.
 - Beyond about a million channels or 30,000 patterns on a shard, a new subscriber is refused and disconnected.
