@@ -25,8 +25,15 @@ impl WriteDeadline {
         Self(stamp_us + MAX_AGE_US + transfer_us)
     }
 
-    /// The size of a write with these steps. What they only read or reply does not count, nor does a script's source.
+    /// The size of a write with these steps. What they only read or reply does not count. Nor does a script that has yet to run,
+    /// for it may write far less than its arguments.
     pub fn bytes_of(steps: &[Step]) -> usize {
+        let is_known_write = |step: &&Step| step.op.writes() && !matches!(step.op, Op::Eval(_));
+        steps.iter().filter(is_known_write).map(Step::payload_bytes).sum()
+    }
+
+    /// How much these steps must get across a link before their deadline. That includes their scripts' arguments.
+    pub fn carried_bytes(steps: &[Step]) -> usize {
         let bytes = |step: &Step| {
             let Op::Eval(eval) = &step.op else { return step.payload_bytes() };
             eval.words.iter().map(|word| word.len()).sum()

@@ -160,7 +160,7 @@ impl<'a> Combination<'a> {
         let token = plan.transaction.token.as_ref();
         self.steps += plan.steps().len() + usize::from(token.is_some());
         self.payload_bytes += plan.payload_bytes() + token.map_or(0, |token| token.key.name.len());
-        self.written_bytes += WriteDeadline::bytes_of(plan.steps());
+        self.written_bytes += WriteDeadline::carried_bytes(plan.steps());
         if !self.allows(unit)
             || !self.has_room(self.traits.union(unit))
             || !self.clocks.admits(plan.steps(), self.host)

@@ -117,7 +117,7 @@ impl LargeRounds {
     }
 
     pub fn on_sent(&mut self, steps: &[Step], node: &dyn NodeInfo) {
-        let bytes = WriteDeadline::bytes_of(steps);
+        let bytes = WriteDeadline::carried_bytes(steps);
         self.running = (bytes >= MAX_COMBINED_BYTES / 4).then(|| (bytes, node.monotonic_us()));
     }
 

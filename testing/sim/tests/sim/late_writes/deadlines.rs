@@ -127,6 +127,18 @@ fn a_small_write_gets_no_time_for_the_bytes_of_its_neighbour() -> TestResult {
 }
 
 #[test]
+fn a_pipelined_script_gets_no_time_for_arguments_that_it_does_not_write() -> TestResult {
+    let words = ["EVAL", "redis.call('SET', KEYS[1], 'old')", "1", "b", &"v".repeat(100_000)];
+    let eval = format!("*5\r\n{}", words.map(|word| format!("${}\r\n{word}\r\n", word.len())).concat());
+    let input = format!("GET a\r\nUNWATCH\r\n{eval}{eval}");
+    for held_ms in [2_150, 2_300] {
+        Clients::new(TestCluster::new(settings(2))?)
+            .check_later_write_stays(&input, [100 * MS, 0, held_ms * MS])?;
+    }
+    Ok(())
+}
+
+#[test]
 fn small_and_large_writes_commit_from_every_site() -> TestResult {
     let pipeline =
         format!("SET b small\r\nMSET a 1 b 2 c 3\r\n{}{}", set("b", 1_000_000), set("c", 1_000_000));
