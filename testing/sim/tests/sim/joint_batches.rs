@@ -122,21 +122,22 @@ fn buyers_are_refused_while_an_earlier_batch_is_stuck() -> TestResult {
     Ok(())
 }
 
+fn sale_without_token(name: &str) -> String {
+    let script = format!(
+        "local seat = redis.call('INCR', KEYS[1]) redis.call('REQUIRE', ARGV[1], 'GE', 1) \
+         redis.call('ADD', ARGV[1], -1) {NAMED_KEY} return seat"
+    );
+    format!("EVAL \"{script}\" 1 train:{{a}} {name}\r\n")
+}
+
 /// A sale without a token waits for a batch while its node is paused. A later one shares that batch.
 #[test]
 fn a_sale_that_was_given_up_does_not_land_with_a_later_one() -> TestResult {
-    let sale = |name| {
-        let script = format!(
-            "local seat = redis.call('INCR', KEYS[1]) redis.call('REQUIRE', ARGV[1], 'GE', 1) \
-             redis.call('ADD', ARGV[1], -1) {NAMED_KEY} return seat"
-        );
-        format!("EVAL \"{script}\" 1 train:{{a}} {name}\r\n")
-    };
     for delays in 80..92 {
         let mut crowd = Crowd::new(&["s0b"], 20)?;
         let quitter = crowd.stage.connect("s0b")?;
         crowd.buy_for(delays)?;
-        crowd.stage.sessions.send(quitter, &sale("wallet:{b}"));
+        crowd.stage.sessions.send(quitter, &sale_without_token("wallet:{b}"));
         crowd.buy_for(1)?;
         crowd.stage.sessions.leave(quitter, Leaving::LosesLink);
         crowd.stage.cluster.world.pause(node("s0b")?, 4_000_000);
@@ -147,4 +148,33 @@ fn a_sale_that_was_given_up_does_not_land_with_a_later_one() -> TestResult {
         ensure(before == after, (delays, before, after))?;
     }
     Ok(())
+}
+
+/// The sale is still young enough to wait in line, and its batch is then held up until after its deadline.
+#[test]
+fn a_batch_gives_a_sale_that_was_given_up_no_more_time() -> TestResult {
+    let mut landed = 0;
+    for delays in 0..40 {
+        let mut crowd = Crowd::new(&["s0b"], 20)?;
+        let (quitter, from) = (crowd.stage.connect("s0b")?, node("s0b")?);
+        crowd.stage.ask("SET quitter 9")?;
+        crowd.buy_for(80)?;
+        let sent_us = crowd.stage.cluster.world.now_us();
+        crowd.stage.sessions.send(quitter, &sale_without_token("quitter"));
+        crowd.buy_for(1)?;
+        crowd.stage.sessions.leave(quitter, Leaving::LosesLink);
+        crowd.stage.cluster.world.pause(from, 1_500_000);
+        crowd.stage.run(1_500)?;
+        crowd.buy_for(delays)?;
+        let world = &mut crowd.stage.cluster.world;
+        let left_us = sent_us + 2_050_000 - world.now_us();
+        world.nodes().for_each(|to| world.hold(from, to, left_us + 400_000));
+        crowd.stage.run(left_us / 1_000)?;
+        let before = crowd.stage.ask("INCRBY quitter 0")?;
+        crowd.stage.run(1_000)?;
+        let after = crowd.stage.ask("INCRBY quitter 0")?;
+        ensure(before == after, (delays, &before, after))?;
+        landed += usize::from(before == ":8");
+    }
+    ensure((1..40).contains(&landed), landed)
 }
