@@ -23,7 +23,7 @@ so the mark meets no revision, loan or share. A part without the mark costs what
 
 So a large part writes no more than any other, which moves and the disk's reserve rely on. A search of a list now decodes only the elements whose size and last byte match, under both tariffs.
 
-A script may have 70,000 operations, on any number of keys. Only its own node checks that, so the number can change without a level.
+A script may have 70,000 operations, on 30,000 keys. Only its own node checks that, so the numbers can change without a level.
 
 ## Why not more
 
@@ -42,7 +42,7 @@ The profile is flat: a leader passes over a part's steps many times, and gives e
 | 5,000 stalled jobs | 201 to 266 ms |
 | 9,750 finished jobs | 212 to 379 ms |
 
-On that machine a turn took up to five times its user time, and leaders changed in most of these runs. **So we have not shown that the largest scripts keep a leader within 250 ms.** That takes a release build on a quiet machine, which may also allow a higher limit.
+On that machine a turn took up to five times its user time, and leaders changed in most of these runs. A release build then showed that a stale attempt is the worst, and that its keys matter more than its operations. [That bug](bugs/script-on-many-keys-deposes-a-leader.md) led to the limit on keys.
 
 | Option | Verdict |
 | --- | --- |

@@ -466,6 +466,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A BullMQ queue stopped for good once 1,000 jobs were due](bullmq-batch-passes-the-limit-on-operations.md)
 - [BullMQ never recovered the jobs of dead workers](bullmq-never-recovers-stalled-jobs.md)
 - [BullMQ failed every good job after a backlog](bullmq-backlog-passes-a-scripts-limits.md)
+- [A script that read 69,000 keys deposed their leader](script-on-many-keys-deposes-a-leader.md)
 - [RQ's scheduler stopped for good once 600 jobs were due](rq-scheduler-passes-a-blocks-limit.md)
 - [RQ's worker quits at its cleanup](large-range-cannot-be-removed.md)
 - [A year's HyperLogLogs could not be counted](many-hyperloglogs-cannot-be-counted.md)

@@ -2,7 +2,7 @@
 
 use skein_commands::Session;
 use skein_data::Level;
-use skein_data::limits::MAX_SCRIPT_OPERATIONS;
+use skein_data::limits::{MAX_SCRIPT_KEYS, MAX_SCRIPT_OPERATIONS};
 use skein_data::script::Recorder;
 
 use crate::fetching::{ask, eval};
@@ -65,12 +65,12 @@ fn remove_finished_jobs(jobs: u32) {
     let before = memory.transactions;
     assert_eq!(eval(memory, clean), format!(":{jobs}"));
     assert!(memory.transactions - before <= 6, "{} rounds", memory.transactions - before);
-    assert_eq!(ask(memory, &["EXISTS", "{q}:1", "{q}:8000", "{q}:completed"]), ":0");
+    assert_eq!(ask(memory, &["EXISTS", "{q}:1", "{q}:4000", "{q}:completed"]), ":0");
 }
 
 #[test]
 fn one_script_removes_a_backlog_of_finished_jobs() {
-    remove_finished_jobs(8_500);
+    remove_finished_jobs(4_999);
 }
 
 /// See `journal/bugs/bullmq-backlog-passes-a-scripts-limits.md`.
@@ -92,18 +92,21 @@ fn each_shard_of_a_large_script_may_spend_more() {
 
 #[test]
 fn the_limits_on_a_scripts_keys_and_operations_are_exact() {
-    for (level, most, unit) in
-        [(Level::DATABASES, 10_000, "keys"), (Level::FIXES, MAX_SCRIPT_OPERATIONS, "operations")]
-    {
-        let reads = |keys| {
+    let large = format!("{MAX_SCRIPT_OPERATIONS} operations on {MAX_SCRIPT_KEYS} keys");
+    for (level, most, names, limits) in [
+        (Level::DATABASES, 10_000, 100_000, "10000 keys"),
+        (Level::FIXES, MAX_SCRIPT_KEYS, 100_000, &large),
+        (Level::FIXES, MAX_SCRIPT_OPERATIONS, MAX_SCRIPT_KEYS, &large),
+    ] {
+        let reads = |calls| {
             eval(
                 &mut at(level),
-                &format!("for n = 1, {keys} do redis.call('GET', '{{a}}' .. n) end return 1"),
+                &format!("for n = 1, {calls} do redis.call('GET', '{{a}}' .. n % {names}) end return 1"),
             )
         };
         assert_eq!(reads(most), ":1");
         let (reply, start) =
-            (reads(most + 1), format!("-ERR transaction is too large: a script may have {most} {unit}"));
+            (reads(most + 1), format!("-ERR transaction is too large: a script may have {limits}"));
         assert!(reply.starts_with(&start), "{reply}");
     }
 }
