@@ -116,7 +116,14 @@ fn every_type_comes_back_from_a_restore_and_from_an_export() {
     let (imported, file) = (Cluster::start(1), cluster.scratch.path().join("keys.json"));
     fs::write(&file, exported(&cluster, "")).unwrap();
     succeeds(skein(imported.local.dir(), "import").arg(file));
-    assert!(without_jitter(export(&imported, "")) == keys);
+    // A hash or a set lists its elements by its secret seed, which a restore keeps and an import does not.
+    let [copied, original] = [without_jitter(export(&imported, "")), keys].map(|mut keys| {
+        for line in keys.values_mut().filter(|line| line["type"] == "hash" || line["type"] == "set") {
+            line["value"].as_array_mut().unwrap().sort_by_cached_key(ToString::to_string);
+        }
+        keys
+    });
+    assert!(copied == original);
     assert_eq!(imported.ask("s0a", &["XRANGE stream - +"]), cluster.ask("s0a", &["XRANGE stream - +"]));
 }
 
