@@ -147,6 +147,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Wrong answers
 
+- [`RESTORE` with a passed deadline announces a deletion](restore-of-an-ended-key-announces-a-deletion.md)
+- [A set that is made anew in a batch gets false `del` events](del-events-follow-another-seed.md)
 - [A script could be answered from records of two moments](withdrawal-leaves-records-of-two-moments.md)
 - [A subscriber misses keyspace events, and stays connected](subscriber-silently-misses-key-events.md)
 - [A subscriber misses all keyspace events of some shards](subscriber-misses-all-events-of-some-shards.md)
@@ -436,6 +438,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [A subscriber to the events of many keys is disconnected at once](wide-subscriber-is-disconnected-at-once.md)
+- [A large overwrite disconnects subscribers to keyspace events](large-overwrite-disconnects-subscribers.md)
 - [A script that caught the errors of `HTTL` was always refused](script-that-caught-httl-errors-was-refused.md)
 - [Sale of several trains collapses](sale-of-several-trains-collapses.md)
 - [`MGET` of expiring keys is refused](mget-of-expiring-keys-is-refused.md)
