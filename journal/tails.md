@@ -60,4 +60,6 @@ My first restore took the run's last tail. If the backup is still running, that 
 
 - No backup can start while a shard is down, since a cursor has only one hash of all shards' origins.
 - A restore uses only the tail of the latest chain's last run. If a shard fails within a second of a new base or of a second backup to the same place, that can be another run than the one which goes on.
+- A restore that has kept part of a tail names its moment by a digest. If it is interrupted and the backup goes on, no later attempt finds that moment, and it takes a new cluster. The moment would have to name the head and the tail's length.
+- A move, or a flush of any database, is omitted after any omitted write on its shard, and takes the rest of that shard's tail with it. Under load that lost 228 of 532 unrelated writes. A whole flip could be kept, since keys' hashes do not depend on shards.
 - Up to 500,000 transactions wait in memory for their other parts. If one shard's reader is over 250,000 behind the others, whole transactions can be omitted.

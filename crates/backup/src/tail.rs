@@ -23,8 +23,8 @@ pub(crate) struct TailSegment {
     pub since: Timestamp,
     /// The greatest timestamp in it and those before.
     pub highest: Timestamp,
-    /// The shard that has been read least far, and up to which Unix time.
-    pub slowest: (ShardId, u64),
+    /// Up to which Unix time each shard has been read.
+    pub read_ms: Vec<(ShardId, u64)>,
     /// Changes and receipts of any transactions.
     pub changes: Parts,
 }
@@ -71,8 +71,8 @@ impl Tails {
         let segment = unsaved.map(|(reader, next)| {
             let changes = std::mem::take(&mut next.changes);
             next.highest = changes.iter().map(|(_, it)| it.timestamp).fold(next.highest, Ord::max);
-            let times = reader.times().iter().map(|(&shard, time)| (shard, time.unix_ms()));
-            TailSegment { changes, slowest: times.min_by_key(|&(_, ms)| ms).unwrap_or_default(), ..*next }
+            let read_ms = reader.times().iter().map(|(&shard, time)| (shard, time.unix_ms())).collect();
+            TailSegment { changes, read_ms, ..*next }
         });
         self.count += u32::from(segment.is_some());
         async move { if let Some(segment) = segment { place.put(&name, &segment).await } else { Ok(()) } }

@@ -115,17 +115,17 @@ async fn sift_tail(
     progress: &Progress,
     keep: impl FnMut(&Parts) -> Result<()>,
 ) -> Result<u64> {
-    let (mut sieve, mut slowest) = (Sieve::new(chain.last, sieve::WINDOW, keep), Default::default());
+    let (mut sieve, mut read_ms) = (Sieve::new(chain.last, sieve::WINDOW, keep), Vec::new());
     let advice = format!("--until {} restores the last moment of all shards", chain.span.to_ms);
     let advise = |error| anyhow!("{error:#}; {advice}");
     let names = stream::iter(tail::beyond(place, chain).await.map_err(advise)?);
     let mut segments = names.map(async |name| place.get::<TailSegment>(&name).await).buffered(SEGMENTS_AHEAD);
     while let Some(segment) = segments.try_next().await.map_err(advise)? {
-        slowest = segment.slowest;
+        read_ms = segment.read_ms;
         sieve.add(segment.changes)?;
     }
     let tally = sieve.finish()?;
-    if let Some(report) = tally.report(chain.span.to_ms, slowest) {
+    if let Some(report) = tally.report(chain.span.to_ms, &read_ms) {
         progress.say(&format!("{report}\n  {advice}, without any of these."));
     }
     Ok(tally.kept_ms.max(chain.span.to_ms))

@@ -16,6 +16,9 @@ use crate::progress::Time;
 /// At least so many transactions can wait for their other parts. Beyond that the earliest are left out, which bounds the memory.
 pub(super) const WINDOW: usize = 250_000;
 
+/// A report names the slowest shard, and each that was last read this long before the latest transaction that is kept.
+const BEHIND_MS: u64 = 1_000;
+
 /// How many keys a report names.
 const NAMED_KEYS: usize = 20;
 
@@ -79,13 +82,22 @@ impl Tally {
         }
     }
 
-    /// The same for the user, given the last moment of all shards, and how far the slowest was read.
-    pub fn report(&self, whole_ms: u64, (shard, read_ms): (ShardId, u64)) -> Option<String> {
+    /// The same for the user, given the last moment of all shards, and how far each was read.
+    pub fn report(&self, whole_ms: u64, read_ms: &[(ShardId, u64)]) -> Option<String> {
         let Self { kept, incomplete, dependent, keys, .. } = self;
-        let [read, until] = [read_ms, self.kept_ms].map(|ms| ms.saturating_sub(whole_ms) as f64 / 1e3);
-        let whole = Time(whole_ms);
+        let seconds = |ms: u64| ms.saturating_sub(whole_ms) as f64 / 1e3;
+        let (whole, until) = (Time(whole_ms), seconds(self.kept_ms));
+        let mut slowest_first = read_ms.to_vec();
+        slowest_first.sort_by_key(|&(_, ms)| ms);
+        let lacks = slowest_first
+            .iter()
+            .enumerate()
+            .filter(|&(at, &(_, ms))| at == 0 || ms + BEHIND_MS < self.kept_ms);
+        let lacks = lacks
+            .map(|(_, &(shard, ms))| format!("whatever shard {shard} did over {:.1} s later", seconds(ms)));
+        let lacks = Vec::from_iter(lacks).join(", and ");
         let mut text = format!(
-            "The backup's last moment of all shards is {whole}. It lacks whatever shard {shard} did over {read:.1} s later.\n  \
+            "The backup's last moment of all shards is {whole}. It lacks {lacks}.\n  \
              Later transactions that are kept: {kept}, of the next {until:.1} s\n  \
              Left out, because one shard's part is missing: {incomplete}\n  \
              Left out, because they may depend on those: {dependent}"

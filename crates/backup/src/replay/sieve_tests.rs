@@ -131,3 +131,12 @@ fn all_that_is_kept_is_whole_and_has_seen_only_what_is_kept() {
     }
     assert!(all_kept > 4_000 && all_left_out > 4_000, "{all_kept} and {all_left_out}");
 }
+
+#[test]
+fn a_report_names_every_shard_that_has_fallen_silent() {
+    let mut tally = super::sieve::Tally::default();
+    (tally.kept, tally.kept_ms) = (1, 9_000);
+    let report = tally.report(1_000, &[(0, 8_900), (1, 4_000), (2, 1_100)]).unwrap();
+    let lacks = "lacks whatever shard 2 did over 0.1 s later, and whatever shard 1 did over 3.0 s later.";
+    assert!(report.contains(lacks), "{report}");
+}

@@ -2,7 +2,7 @@
 
 use skein_data::{Change, ShardId};
 
-use super::Merge;
+use super::{Merge, Shard};
 use crate::Cursor;
 
 impl Merge {
@@ -20,8 +20,14 @@ impl Merge {
     /// Takes out all the changes and receipts that it holds, whether or not their transactions are whole.
     ///
     /// Whatever conflicts with one of them on its shard, and has an earlier timestamp, is among them, has been drained, or is behind the cursor.
-    /// Only a receipt can come twice.
+    /// Only a receipt can come twice. The target of a flip among them is read from then on.
     pub fn drain(&mut self) -> impl Iterator<Item = (ShardId, Change)> {
+        let changes = self.shards.values().flat_map(|shard| shard.pending.values());
+        let mut flips = Vec::from_iter(changes.filter_map(|(it, _)| Some((it.timestamp, it.flip?.to))));
+        flips.sort_unstable();
+        for (timestamp, target) in flips {
+            self.shards.entry(target).or_insert_with(|| Shard::new(timestamp.counter - 1, timestamp));
+        }
         self.shards.iter_mut().flat_map(|(&id, shard)| {
             shard.pending_bytes = 0;
             std::mem::take(&mut shard.pending).into_values().map(move |(change, _)| (id, change))
@@ -31,7 +37,7 @@ impl Merge {
 
 #[cfg(test)]
 mod tests {
-    use skein_data::Timestamp;
+    use skein_data::{Handover, Timestamp};
     use skein_format::{Edge, Stretch};
 
     use super::*;
@@ -47,6 +53,18 @@ mod tests {
         let to = Edge { index: last, highest: 10 + last };
         let stretch = Stretch { to, resolved: 5, has_slots: true, ..Stretch::default() };
         Frame { stretch, changes: (1..=last).map(change).collect() }
+    }
+
+    #[test]
+    fn the_target_of_a_flip_is_read_from_that_on() {
+        let mut merge = Merge::new(Cursor::new(1, &[(0, Default::default())], 0));
+        let mut frame = frame(2);
+        frame.changes[1].0.flip = Some(Handover { first: 0, last: 9, from: 0, to: 3 });
+        merge.add(0, frame).unwrap();
+        assert_eq!(merge.pop(), Ok(None));
+        let mut ahead = merge.ahead().unwrap();
+        assert_eq!(ahead.drain().count(), 2);
+        assert_eq!(Vec::from_iter(ahead.wants().map(|(shard, want)| (shard, want.above))), [(0, 5), (3, 11)]);
     }
 
     #[test]
