@@ -23,7 +23,7 @@ so the mark meets no revision, loan or share. A part without the mark costs what
 
 So a large part writes no more than any other, which moves and the disk's reserve rely on. A search of a list now decodes only the elements whose size and last byte match, under both tariffs.
 
-A script may have 70,000 operations, on 30,000 keys. Only its own node checks that, so the numbers can change without a level.
+A script may have 70,000 operations, on 20,000 keys. Only its own node checks that, so the numbers can change without a level.
 
 ## Why not more
 
