@@ -160,7 +160,7 @@ mod tests {
         let stalled_s = |replies_s: &[u64]| {
             stalled_us(5 * SECOND_US, replies_s.iter().map(|s| s * SECOND_US)) / SECOND_US
         };
-        assert_eq!([stalled_s(&[1, 4]), stalled_s(&[4, 8, 9]), stalled_s(&[1, 6, 8, 11, 12])], [5, 5, 8]);
+        assert_eq!([stalled_s(&[1, 4]), stalled_s(&[4, 8, 9]), stalled_s(&[1, 6, 7, 9, 10])], [5, 5, 7]);
     }
 
     #[test]
