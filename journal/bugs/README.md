@@ -5,6 +5,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Acknowledged writes were lost or undone
 
+- [A flush or a move during an outage makes a restore omit unrelated writes](flush-in-an-outage-ends-a-shards-tail.md)
 - [After a forced recovery, a new leader drops a held part](new-leader-drops-a-held-part.md)
 - [A `RENAME` that meets an upgrade drops its fields' TTLs](rename-across-a-level-drops-fields-ttls.md)
 - [A prune deletes the base of a backup that it cannot read just then](prune-deletes-the-base-of-an-unreadable-run.md)
@@ -438,6 +439,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [A tail missed a shard that got its first slots, and a restore named only one silent shard](tail-misses-a-new-shard.md)
+- [An interrupted restore cannot go on once the backup's tail has grown](restore-of-a-growing-tail-cannot-go-on.md)
 - [A subscriber to the events of many keys is disconnected at once](wide-subscriber-is-disconnected-at-once.md)
 - [A large overwrite disconnects subscribers to keyspace events](large-overwrite-disconnects-subscribers.md)
 - [A script that caught the errors of `HTTL` was always refused](script-that-caught-httl-errors-was-refused.md)

@@ -1,6 +1,6 @@
 # A script that read 69,000 keys deposed their leader
 
-Status: eased before it was released. The worst scripts are [still near the bound](#what-is-left). Found by a model testing [large scripts](../large-scripts.md).
+Status: open, and eased. The worst scripts are [still near the bound](#what-is-left). Found by a model testing [large scripts](../large-scripts.md).
 
 ## How it showed
 
@@ -38,4 +38,4 @@ No limit at the client's node bounds the searches. A first attempt guesses that 
 
 ## Test
 
-`the_limits_on_a_scripts_keys_and_operations_are_exact` in `crates/commands/tests/session/backlogs.rs`. No test measures the turn.
+`the_limits_on_a_scripts_keys_and_operations_are_exact` in `crates/commands/tests/session/backlogs.rs`. `testing/known-bugs/script-on-many-keys-deposes-a-leader.py` measures the wait. That depends on the machine's speed, so CI does not run it.

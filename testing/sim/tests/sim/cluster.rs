@@ -23,6 +23,8 @@ pub struct TestCluster {
     pub lines: Vec<TraceLine>,
     /// The level that its scripts find active.
     pub level: Level,
+    /// The token of its next script.
+    pub script_token: Option<Token>,
 }
 
 /// The usual settings, but that a leader never waits to fill a block.
@@ -82,7 +84,7 @@ impl TestCluster {
         world.introduce_leaders();
         world.run_until(START_US)?;
         world.take_trace();
-        Ok(Self { world, slots, lines: Vec::new(), level: Level::NEWEST })
+        Ok(Self { world, slots, lines: Vec::new(), level: Level::NEWEST, script_token: None })
     }
 
     pub fn run(&mut self, for_us: u64) -> TestResult {
@@ -161,7 +163,8 @@ impl TestCluster {
         if let Op::Eval(eval) = &mut step.op {
             eval.level = self.level;
         }
-        let mut transaction = self.transaction(None, text)?;
+        let token = self.script_token.take();
+        let mut transaction = self.transaction(token, text)?;
         transaction.steps.iter_mut().for_each(|step| step.position += 1);
         transaction.steps.insert(0, step);
         Ok(self.world.submit(node(delegate)?, transaction).ok_or("the delegate is down")?)

@@ -1,11 +1,16 @@
 //! A script gets an error for its lifetimes only if those outdate its attempts. For any other cause it may be sent again.
 
+use skein_data::{Key, Token, TokenUse};
 use skein_protocol::Refusal;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, settings};
 
 /// Runs `source` in a block whose every attempt is outdated at shard 1, by the `TTL`s of many other keys.
 fn is_only_refused(source: &str, key: &str, link_ms: u64) -> TestResult {
+    is_only_refused_under(None, source, key, link_ms)
+}
+
+fn is_only_refused_under(token: Option<Token>, source: &str, key: &str, link_ms: u64) -> TestResult {
     let (mut settings, patience_us) = (settings(2), 200 * link_ms * DELAY_US);
     settings.timing.refuse_us = patience_us;
     let mut cluster = TestCluster::with_delay(settings, link_ms * DELAY_US)?;
@@ -15,6 +20,7 @@ fn is_only_refused(source: &str, key: &str, link_ms: u64) -> TestResult {
     cluster.run(patience_us)?;
     cluster.committed_after_us(filled)?;
     let steps = format!("set x0 a for 900000, pttl x0, {}", of_all(|at| format!("ttl seat{at}-1")));
+    cluster.script_token = token;
     let block = cluster.eval_before("s0b", source, &[key.into()], &steps)?;
     cluster.run(3 * patience_us)?;
     let reply = cluster.world.reply(block);
@@ -37,11 +43,10 @@ fn nor_for_what_another_shard_finds() -> TestResult {
 
 #[test]
 fn nor_if_it_has_whole_seconds() -> TestResult {
-    is_only_refused(
-        "redis.call('SET', KEYS[1], 1, 'PX', 15000) return redis.call('TTL', KEYS[1])",
-        "new1",
-        100,
-    )
+    let source = "redis.call('SET', KEYS[1], 1, 'PX', 15000) return redis.call('TTL', KEYS[1])";
+    // Without a token, its deadline ends it after a few such attempts.
+    let token = Token { key: Key::token("t"), sent_ms: None, purpose: TokenUse::Once { fingerprint: 1 } };
+    [None, Some(token)].into_iter().try_for_each(|token| is_only_refused_under(token, source, "new1", 100))
 }
 
 /// The same for a script that makes these `calls` between giving a lifetime and reading its key's `TTL`.
