@@ -279,6 +279,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 
 ## Testing
 
+- [Fixing the worst bugs of 0.4.0](fixing-0.4.0.md)
 - [The simulator](simulator.md)
 - [One turn for the server and the simulator](one-turn.md)
 - [The test equipment in detail](test-equipment.md)

@@ -439,6 +439,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [A crowd that reads counters on two shards starves](crowd-on-two-shards-counters-starves.md)
 - [A tail missed a shard that got its first slots, and a restore named only one silent shard](tail-misses-a-new-shard.md)
 - [An interrupted restore cannot go on once the backup's tail has grown](restore-of-a-growing-tail-cannot-go-on.md)
 - [A subscriber to the events of many keys is disconnected at once](wide-subscriber-is-disconnected-at-once.md)
