@@ -44,6 +44,29 @@ A model extended the outside checker, until it found in 0.4.0 the refused sale, 
 | A token's outcome stayed unknown for a minute. | [A crowd starved](bugs/crowd-on-two-shards-counters-starves.md), as it does on 0.4.0. In that round the search for an order also timed out for two groups, so those were not judged. |
 | A `del` event had no cause in the feed. | The record has a script that deleted the key and then flushed its database. The event is true, and the feed shows only the flush. |
 
+## What the fixes cost
+
+Both builds were without the compiler's profile, and ran in turn three times on 32 cores, 0.4.0 first. The main job ran as `scripts/measure --shards 8 --rate 100000 --duration 15s --fault kill`, and again with `pause`. Every audit was clean.
+
+| | 0.4.0 | Fixed |
+| --- | --- | --- |
+| CPU for a booking, in µs | 126 to 129 | 129 to 132 |
+| Cross-shard p99 with a kill, in ms | 35, 34, 37 | 36, 43, 39 |
+| The same with a pause | 39, **341**, 42 | **49**, 42, 43 |
+
+Bold runs did not hold. In the first the load generator itself was late. In the second, the p99 outside the fault was 52 ms.
+
+The hot sales of `scripts/beside-valkey` ran for 2 s each, without link delays. **They are slower in all 18 pairs,** and that is not traced.
+
+| Sales a second | 0.4.0 | Fixed |
+| --- | --- | --- |
+| One train, 50 buyers | 6,939; 6,595; 6,628 | 6,655; 5,995; 5,762 |
+| One train, 1,000 buyers | 13,950; 13,727; 12,828 | 13,451; 11,186; 11,441 |
+| One train, a pipeline of 100 | 12,422; 12,841; 11,549 | 11,820; 11,139; 10,365 |
+| A named key, 50 buyers | 6,288; 6,459; 5,939 | 6,167; 5,577; 5,675 |
+| A named key, 1,000 buyers | 17,253; 17,530; 18,114 | 16,438; 16,641; 15,641 |
+| Any train, 50 buyers | 12,861; 13,225; 12,874 | 12,399; 12,381; 11,998 |
+
 ## Leads
 
 - Hot pipelined scripts without tokens got about four times as many refusals as on 0.4.0, in two runs each on an overloaded machine.
