@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use crate::message::{Booking, ToGenerator, ToServer};
-use crate::plan::{BUSIEST_SHARD, Plan, REPLICAS, Read, Variant, fellows};
+use crate::plan::{BUSIEST_SHARD, OPENING, Plan, REPLICAS, Read, Variant, fellows};
 use crate::record::Record;
 use crate::server::Context;
 use crate::traffic::{Arrival, Arrivals};
@@ -148,10 +148,13 @@ impl<'a> Generator<'a> {
 }
 
 fn note_wait(arrival: &Arrival, wait: Duration, record: &mut Record) {
+    let figures = &mut record.variants[arrival.variant];
+    if arrival.width > 1 && arrival.due < OPENING {
+        figures.opening.add(wait);
+    }
     if !arrival.is_measured {
         return;
     }
-    let figures = &mut record.variants[arrival.variant];
     figures.all.add(wait);
     if arrival.width > 1 {
         figures.cross_shard.add(wait);

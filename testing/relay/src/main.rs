@@ -87,6 +87,9 @@ struct Options {
     /// How many turns each variant gets.
     #[arg(long, default_value_t = 6)]
     turns: u16,
+    /// How long the links lie unused before the first booking, as before a sale opens.
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    idle: Duration,
     /// Decides the arrivals and the order of the turns.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -102,7 +105,8 @@ impl Options {
     fn plan(&self, nodes: usize) -> Result<Plan> {
         let text = self.plan.as_deref().map_or(Ok(include_str!("../plan.toml").into()), read)?;
         let layout = Layout::new(self.shards.into(), nodes)?;
-        Plan::new(&text, layout, self.rate, self.slice, self.turns, self.seed)
+        let plan = Plan::new(&text, layout, self.rate, self.slice, self.turns, self.seed)?;
+        Ok(Plan { idle: self.idle, ..plan })
     }
 }
 

@@ -53,7 +53,7 @@ pub struct Node<'a> {
 }
 
 impl<'a> Node<'a> {
-    /// Returns once this node has a link to every other.
+    /// Returns once this node has a link to every other, and has been idle for as long as the plan says.
     pub fn join(
         plan: &'a Plan,
         me: usize,
@@ -68,6 +68,7 @@ impl<'a> Node<'a> {
             None => Job::Generator(Generator::new(plan, me)),
         };
         links.adopt(connect::to_all(me, hosts, &listener, plan.fingerprint(), Instant::now() + patience)?)?;
+        thread::sleep(plan.idle);
         let (cx, coordinator) = (Context::new(plan), Coordinator::new(plan.layout.nodes));
         let (phase, started) = (Phase::AwaitingStart, Instant::now());
         let deadline = started + patience;

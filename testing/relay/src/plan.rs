@@ -11,6 +11,8 @@ pub const REPLICAS: usize = 3;
 pub const WIDEST: usize = 3;
 /// The shard that is home to the most bookings.
 pub const BUSIEST_SHARD: usize = 0;
+/// The bookings that are due this early in a run are also reported by themselves.
+pub const OPENING: Duration = Duration::from_secs(5);
 
 /// The nodes are numbered: each shard's replicas in turn, and then the generators.
 #[derive(Clone, Copy, Debug)]
@@ -120,6 +122,8 @@ pub struct Plan {
     pub slice: Duration,
     pub rate: u32,
     pub seed: u64,
+    /// How long the links lie unused before the first booking.
+    pub idle: Duration,
 }
 
 impl Plan {
@@ -148,7 +152,7 @@ impl Plan {
             rng.shuffle(&mut order);
             schedule.extend(&order);
         }
-        Ok(Self { layout, names, variants, schedule, slice, rate, seed })
+        Ok(Self { layout, names, variants, schedule, slice, rate, seed, idle: Duration::ZERO })
     }
 
     /// Differs between nodes that were started with different options.

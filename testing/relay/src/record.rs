@@ -38,6 +38,8 @@ pub struct Figures {
     pub cross_shard: Waits,
     /// Of cross-shard bookings whose train is on the busiest shard.
     pub at_busiest: Waits,
+    /// Of all cross-shard bookings that are due in the run's opening, wherever in their slices.
+    pub opening: Waits,
     /// From a booking's intended start to its real one.
     pub lateness: Waits,
     pub usage: Vec<Usage>,

@@ -1,6 +1,6 @@
 //! Turns every node's record into the report's tables.
 
-use crate::plan::Plan;
+use crate::plan::{OPENING, Plan};
 use crate::record::{BOUND_MS, Figures, Record, Role, Usage, Waits};
 
 /// One variant's figures at every node.
@@ -30,6 +30,13 @@ impl<'a> Summary<'a> {
             row.extend([0.5, 0.99].map(|share| number(waits.quantile(share), 1)));
         }
         row.push(percent(cross_shard.over_bound(), cross_shard.count()));
+        row
+    }
+
+    fn opening_row(&self) -> Vec<String> {
+        let waits = self.waits(|node| &node.opening);
+        let mut row = Vec::from([0.5, 0.99, 1.0].map(|share| number(waits.quantile(share), 1)));
+        row.push(percent(waits.over_bound(), waits.count()));
         row
     }
 
@@ -99,6 +106,11 @@ pub fn render(plan: &Plan, records: &[Record]) -> String {
             "answered|median|p99|cross median|cross p99|busiest median|busiest p99|cross over {BOUND_MS}"
         ),
         &|summary| summary.wait_row(),
+    );
+    report += &section(
+        &format!("Cross-shard waits in the first {OPENING:?}, after {:?} of idleness", plan.idle),
+        &format!("median|p99|longest|over {BOUND_MS}"),
+        &|summary| summary.opening_row(),
     );
     report += &section(
         "Generators: their lateness in ms, and the one with the most slow cross-shard bookings",

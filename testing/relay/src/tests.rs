@@ -139,6 +139,17 @@ fn a_commit_awaits_the_witness_and_its_wait_runs_from_the_intended_start() {
 }
 
 #[test]
+fn the_opening_counts_every_cross_shard_booking_of_the_first_seconds() {
+    let plan = Plan::new("[mesh]", Layout::new(4, 13).unwrap(), 1000, 1000 * MS, 8, 7).unwrap();
+    let mut record = Record::new(1);
+    Generator::new(&plan, 12).give_up(&mut record);
+    let arrivals = arrivals(&plan);
+    let early = arrivals.iter().filter(|arrival| arrival.width > 1 && arrival.due < 5000 * MS);
+    assert!(early.clone().any(|arrival| !arrival.is_measured));
+    assert_eq!(record.variants[0].opening.count(), early.count() as u64);
+}
+
+#[test]
 fn leadership_leaves_slow_saves_for_the_quickest_follower_that_still_speaks() {
     let leader_after = |own: Duration, quickest_is_silent: bool| {
         let (mut leaders, mut times, start) = (Leaders::new(1), SaveTimes::new(0), Instant::now());
