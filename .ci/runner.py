@@ -3,6 +3,7 @@
 import dataclasses
 import os
 import queue
+import re
 import subprocess
 import threading
 import time
@@ -52,6 +53,13 @@ def with_needs(names: list[str], steps: list[Step]) -> list[Step]:
         if step.name in wanted:
             wanted.update(step.needs)
     return [step for step in steps if step.name in wanted]
+
+
+def failure_in(log: str) -> list[str]:
+    """What Rust's failed tests printed, which may be far from the log's end. For any other step, that end."""
+    printed = re.findall(r"^---- .* stdout ----$(?s:.*?)(?=^---- |^failures:)", log, re.MULTILINE)
+    lines = [line for test in map(str.splitlines, printed) for line in test[:1] + test[1:][-20:]]
+    return [line[:500] for line in lines[:100] or log.splitlines()[-40:]]
 
 
 class Runner:
@@ -117,8 +125,8 @@ class Runner:
     def report(self) -> bool:
         failed = [result for result in self.results.values() if not result.passed]
         for result in failed:
-            print(f"\n=== The end of {result.log}")
-            print(*result.log.read_text(errors="replace").splitlines()[-40:], sep="\n")
+            print(f"\n=== The failure in {result.log}")
+            print(*failure_in(result.log.read_text(errors="replace")), sep="\n")
         print(f"\n{'step':32}{'lane':11}{'start':>7}{'seconds':>9}{'CPU':>7}")
         for it in sorted(self.results.values(), key=lambda result: result.start_s):
             times = f"{it.start_s:7.0f}{it.wall_s:9.0f}{it.cpu_s:7.0f}"
