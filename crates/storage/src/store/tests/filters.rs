@@ -1,6 +1,7 @@
 //! Flushes that share a filter are not rewritten, and a lookup does not ask them one by one.
 
 use super::*;
+use crate::store::filter_files::FilterFiles;
 
 const MEMORY_BYTES: u64 = 1 << 20;
 const KEYS_IN_FLUSH: usize = 64;
@@ -94,15 +95,14 @@ fn with_saved_filters(first: usize) -> Rig {
         rig.checkpoint(0);
         rig.settle();
     }
-    // This goes on until a start has had the time to save them.
-    let mut complete = 0;
-    let began = Instant::now();
-    while complete < FLUSHES {
-        assert!(began.elapsed() < PATIENCE, "the filters are never saved");
-        thread::sleep(Duration::from_millis(50));
-        rig = rig.reopen(|folder| complete = complete_runs(folder)).unwrap();
-    }
-    rig
+    // The store keeps running. A start that finds a copy from the middle of a flush needs one more filter, and so compacts.
+    eventually("their saving", || {
+        let (manifest, section) = (rig.reader.store.versions.manifest(), Space::Data.into());
+        let mut copies = FilterFiles::read(&rig.reader.store.file_manager, manifest.seed);
+        let claimed = manifest.runs(section).iter().filter_map(|run| copies.claim(section, run));
+        claimed.filter(filter::Member::is_complete).count() == FLUSHES
+    });
+    rig.reopen(|folder| assert_eq!(complete_runs(folder), FLUSHES)).unwrap()
 }
 
 #[test]
@@ -163,7 +163,8 @@ fn a_preload_spares_the_reads_and_hides_no_record() {
     rig.write(large.clone(), Some(record(0, 100_000)));
     rig.checkpoint(0);
     rig.settle();
-    let mut rig = rig.reopen(|_| ()).unwrap();
+    // The keys must fit in the cache however they fall on its stripes.
+    let mut rig = Rig { memory_bytes: 16 * MEMORY_BYTES, ..rig }.reopen(|_| ()).unwrap();
     rig.reader.preload(rig.model.keys().cloned().chain([absent.clone()]).collect());
     let is_in_memory = |key| rig.reader.store.memtable.get(key, |_| ()).is_ok();
     assert!(rig.model.keys().chain([&absent]).all(|key| is_in_memory(key) == (*key != large)));

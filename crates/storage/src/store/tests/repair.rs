@@ -115,7 +115,9 @@ fn a_peer_that_no_longer_has_the_old_values_says_so() {
     let (rig, mut peer) = (replica(), replica());
     rig.damage_newest();
     (3..12).for_each(|timestamp| peer.fill(timestamp));
+    // The store's own compactions may leave the oldest run alone, or overtake this one.
     eventually("a compaction", || {
+        peer.compaction_from(Space::Data, 0);
         peer.reader.store.versions.manifest().horizon(Space::Data.into())
             > rig.reader.store.memtable.sequence()
     });
