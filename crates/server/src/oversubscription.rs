@@ -5,11 +5,8 @@
 
 use skein_config::Config;
 
-use crate::net::LinkTask;
-use crate::net::connector::Connector;
-
 /// A packed cluster has too many shards to link them all, and rules of its own.
-fn applies(config: &Config) -> bool {
+pub(crate) fn applies(config: &Config) -> bool {
     config.one_machine && config.has_more_shards_than_cores() && !crate::settings::is_packed(config)
 }
 
@@ -35,15 +32,5 @@ fn stop_preempting() {
         if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
             libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
         }
-    }
-}
-
-/// Connects a new leader to the other shards' nodes. Otherwise a load would begin with thousands of handshakes.
-pub(crate) fn link_early(connector: &Connector) {
-    let membership = &connector.membership;
-    if applies(&membership.config) {
-        let config = membership.current();
-        let others = config.nodes().filter(|(node, _)| node.shard != membership.me.shard);
-        others.for_each(|(node, _)| connector.links.post(LinkTask::Open(node)));
     }
 }

@@ -4,9 +4,9 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use skein_cluster::{ClusterStatus, Spec};
+use skein_cluster::{ClusterStatus, Fault, Spec};
 
-use crate::harness::{Cluster, commit_on, fails_saying, skein, succeeds};
+use crate::harness::{Cluster, commit_on, eventually, fails_saying, skein, succeeds};
 
 const FAR: Duration = Duration::from_millis(15);
 
@@ -107,4 +107,19 @@ fn leaders_follow_the_operators_choice_even_through_nodes_that_missed_it() {
     cluster.local.stop().unwrap();
     cluster.local.start().unwrap();
     wait_for("cc");
+}
+
+#[test]
+fn the_nodes_of_an_idle_cluster_link_up_and_again_after_a_restart() {
+    let cluster = Cluster::start_like(three_sites(), 3);
+    for _ in 0..2 {
+        for id in cluster.ids() {
+            // One of its own shard's two may have had nothing to tell it.
+            eventually("a link to every node", || {
+                cluster.metric(id, "skein_peer_connections", |_| true) >= 7
+            });
+        }
+        cluster.fault(Fault::Restart, "s1c");
+        cluster.wait_until(ClusterStatus::is_healthy);
+    }
 }

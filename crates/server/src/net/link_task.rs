@@ -6,8 +6,8 @@ use skein_trust::Channel;
 /// Something for the links to do.
 pub(crate) enum LinkTask {
     Send(NodeId, Message),
-    /// Dials this server ahead of need, and sends it nothing.
-    Open(NodeId),
+    /// From now on the other shards' nodes are dialled ahead of need, and sent nothing.
+    LinkAhead,
     /// The connections are boxed to keep the frequent `Send` tasks small.
     Accepted(NodeId, Box<Channel>),
     Dialled(NodeId, Option<Box<Channel>>),

@@ -1,5 +1,6 @@
 //! One node's links on real sockets, with the test in the place of its replica, its peers and the clock.
 
+mod ahead;
 mod lending;
 
 use std::io::{Read, Write};
