@@ -11,6 +11,8 @@ pub(crate) struct NodeStatus {
     pub recovering: bool,
     pub wants_witnesses: bool,
     pub ballot: u64,
+    /// The leader that it is or follows, or to which it has just given way.
+    pub leader: Option<String>,
     cluster: Option<String>,
     /// The servers of its shard, some of which may have replaced those that the map names.
     pub replicas: Option<Arc<[String]>>,
@@ -36,6 +38,7 @@ impl NodeStatus {
             recovering: role == "recovering",
             wants_witnesses: field("skein_wants_witnesses:") == Some("1"),
             ballot,
+            leader: field("skein_leader:").filter(|it| !it.is_empty()).map(str::to_owned),
             cluster: field("skein_cluster:").map(str::to_owned),
             replicas,
             owners: field("skein_slots:").map(str::to_owned),

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, Once};
 
 use rustix::process::{Resource, getrlimit};
 use skein_commands::script::{Attempt, ScriptCache, ScriptHost};
-use skein_commands::{Member, NodeInfo, Request, Session};
+use skein_commands::{Member, NodeInfo, Request, Session, tell_of_lead};
 use skein_data::{
     Answer, Key, MapStore, Part, Record, Rights, ShardId, SlotMap, Timestamp, TokenWindow, Transaction,
     apply, certify,
@@ -63,6 +63,8 @@ pub enum Health {
     Leading(u64),
     /// It serves.
     Following,
+    /// It serves, and says that it has given way to this node.
+    GivingWay(usize),
     /// It serves, and is a witness of this term.
     Testifying(u64),
     /// It leads under ballot 1, and a new connection may only read, as after a restart with another role for its user.
@@ -186,14 +188,24 @@ impl Node {
             self.work(&mut session)?;
             session.consume(session.output().len());
         }
-        while stream.read_buf(&mut input).await? > 0 {
+        let mut has_given_way = false;
+        loop {
+            tokio::select! {
+                biased;
+                () = self.until(|health| matches!(health, Health::GivingWay(_))), if !has_given_way => {
+                    has_given_way = true;
+                    tell_of_lead(&mut session, &self);
+                }
+                read = stream.read_buf(&mut input) => if read? == 0 {
+                    return Ok(());
+                }
+            }
             self.until(|health| health != Health::Paused).await;
             session.receive(&std::mem::replace(&mut input, Vec::with_capacity(16 << 10)));
             while self.work(&mut session)? {
                 session.consume(stream.write(session.output()).await?);
             }
         }
-        Ok(())
     }
 
     /// Runs the session's pending requests, and returns whether there is output to write.
@@ -270,7 +282,11 @@ impl NodeInfo for Node {
 
     fn extra_info(&self) -> Vec<(&'static str, String)> {
         let has_witnesses = self.health.borrow().iter().any(|health| matches!(health, Health::Testifying(_)));
-        vec![("skein_wants_witnesses", u8::from(has_witnesses).to_string())]
+        let mut info = vec![("skein_wants_witnesses", u8::from(has_witnesses).to_string())];
+        if let Health::GivingWay(heir) = self.health.borrow()[self.number] {
+            info.push(("skein_leader", format!("127.0.0.1:{}", self.shared.ports[heir])));
+        }
+        info
     }
 
     fn authenticate(&self, _: &[u8], _: &[u8]) -> Option<skein_data::Permissions> {

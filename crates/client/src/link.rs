@@ -2,7 +2,8 @@
 //!
 //! Each request is preceded by `ASYNC <id>`, and its reply comes as the pair `[id, reply]` whenever it is
 //! ready. The only request without an id is an occasional `INFO`, which shows that the node is alive and
-//! whether it still leads: a deposed leader goes on serving, one hop slower, and would not be noticed.
+//! whether it still leads: a deposed leader goes on serving, one hop slower, and would not be noticed. It also
+//! asks the node to say so at once if that changes, which one of release 0.4 does not do.
 
 use std::future::poll_fn;
 use std::io;
@@ -34,6 +35,8 @@ const DEAD_AFTER: Duration = Duration::from_secs(2);
 const UPLOAD_PER_BYTE: Duration = Duration::from_micros(10);
 /// That doubles with each link in a row that was given up, this often at most, or a slower upload would restart for ever.
 const MAX_DOUBLINGS: u32 = 12;
+/// In the place of an id, this marks the node's news of itself.
+const NEWS: i64 = -1;
 
 #[derive(Debug)]
 pub(crate) struct Link {
@@ -66,6 +69,11 @@ impl Link {
             bytes_after_check: 0,
             heard_at: now,
         }
+    }
+
+    /// Takes its node to lead from `now` on, as the `former` leader has said. The next check shows whether it does.
+    pub fn assume_lead(&mut self, former: &NodeStatus, now: Instant) {
+        (self.status, self.checked_at) = (former.clone(), now);
     }
 
     pub fn has_room(&self) -> bool {
@@ -121,6 +129,10 @@ impl Link {
                 Some(Reply::Array(mut items)) => {
                     let reply = items.pop().ok_or_else(garbled)?;
                     return match items[..] {
+                        [Reply::Integer(NEWS)] => {
+                            self.status = NodeStatus::of(&reply).ok_or_else(garbled)?;
+                            continue;
+                        }
                         [Reply::Integer(id)] => Ok(Some((id as u64, None, reply))),
                         [Reply::Integer(id), Reply::Integer(term)] => {
                             Ok(Some((id as u64, Some(Term(term as u64)), reply)))
@@ -154,7 +166,7 @@ impl Link {
     /// Sends a health check, unless one is under way.
     pub fn ask(&mut self, now: Instant) {
         if !self.check_unanswered {
-            put_command(&mut self.output, &[b"INFO", b"skein"]);
+            put_command(&mut self.output, &[b"INFO", b"skein", b"FOLLOW"]);
             (self.checked_at, self.check_unanswered) = (now, true);
             self.bytes_before_check = std::mem::take(&mut self.bytes_after_check);
         }
@@ -169,6 +181,26 @@ fn moved(bytes: io::Result<usize>) -> io::Result<()> {
 mod tests {
     use super::*;
     use crate::Connection;
+    use crate::dialer::Dialer;
+    use crate::fake_cluster::{FakeCluster, Health, Response};
+
+    #[tokio::test]
+    async fn after_one_check_it_hears_unasked_that_its_node_has_given_way() {
+        let cluster = FakeCluster::start(1, |_, _, _| Response::Withhold).unwrap();
+        let (connection, status) = Dialer::default().ask(&cluster.address(0), None).await.unwrap();
+        let mut link = Link::new(Found { connection, status }, Instant::now());
+        link.ask(Instant::now());
+        let mut until = async |is_done: fn(&Link) -> bool| {
+            while !is_done(&link) {
+                tokio::time::timeout(Duration::from_secs(60), link.transfer()).await.unwrap().unwrap();
+                assert!(link.next_reply().unwrap().is_none());
+            }
+        };
+        until(|link| !link.check_unanswered).await;
+        cluster.set(0, Health::GivingWay(1));
+        until(|link| !link.status.leads).await;
+        assert_eq!(link.status.leader, Some(cluster.address(1)));
+    }
 
     #[tokio::test]
     async fn a_check_behind_a_large_request_gets_time_for_its_upload() {

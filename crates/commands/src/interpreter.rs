@@ -184,6 +184,10 @@ impl Interpreter {
         }
     }
 
+    pub fn follows_lead(&self) -> bool {
+        self.client.follows_lead
+    }
+
     pub fn protocol(&self) -> Protocol {
         self.client.protocol
     }

@@ -54,7 +54,7 @@ mod waiting_scripts;
 
 pub use audit::Caller;
 pub use node::{Audited, Deed, Member, NodeInfo};
-pub use session::{Patience, Request, RequestId, Session, SlowScript};
+pub use session::{Patience, Request, RequestId, Session, SlowScript, tell_of_lead};
 pub use slow_log::{SLOW_US, SlowLog, SlowRequest};
 pub use subscribers::{Search, Subscribers};
 pub use survey::{ClientAction, ClientFilter, ClientRow, Figures, KeyCount, SessionRow, Survey};

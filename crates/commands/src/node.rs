@@ -86,6 +86,10 @@ pub trait NodeInfo: ScriptHost {
     fn id(&self) -> &str;
     /// `leader`, `follower` or `recovering`.
     fn role(&self) -> &str;
+    /// Whether that is `leader`. This is asked in every turn.
+    fn leads(&self) -> bool {
+        self.role() == "leader"
+    }
     /// The highest ballot that this node has promised.
     fn ballot(&self) -> u64;
     /// If it follows a leader: that one's term, its own number within the shard, and the number of replicas. This must never be out of date.

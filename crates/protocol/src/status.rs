@@ -17,6 +17,8 @@ pub struct Status {
     pub is_cut_off: bool,
     /// Whether its disk has stalled in such a way that another node might answer its clients sooner.
     pub holds_up_clients: bool,
+    /// The replica that it knows to lead its shard, or to which it has just given way.
+    pub next_leader: Option<u8>,
     /// Whether a successor copies from it, or still needs its answers.
     pub has_successor: bool,
     /// Whether a successor is about to take its place, or has.

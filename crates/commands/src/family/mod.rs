@@ -63,6 +63,8 @@ pub(crate) struct Client {
     pub subscriptions: Option<Box<channels::Subscriptions>>,
     /// What has been prepared for its next command.
     pub channel_list: Option<Box<channel_list::ChannelList>>,
+    /// It is [told](crate::tell_of_lead) when the node begins or ceases to lead.
+    pub follows_lead: bool,
 }
 
 impl Client {
@@ -78,6 +80,7 @@ impl Client {
             library: None,
             subscriptions: None,
             channel_list: None,
+            follows_lead: false,
         }
     }
 

@@ -63,8 +63,16 @@ pub(super) struct Info {
 
 /// In a block or under `ASYNC` it shows the keys as they were last counted.
 pub fn info(context: &mut Context, args: Args) -> Result<(), Error> {
+    context.client.follows_lead |=
+        matches!(args, [section, option] if is(section, "skein") && is(option, "follow"));
     context.out.verbatim(&Info::parse(args, context.client).text(context.node));
     Ok(())
+}
+
+/// The reply to `INFO skein`.
+pub(crate) fn skein_section(node: &dyn NodeInfo) -> String {
+    Info { sections: vec!["Skein"], is_plain: false, visible_shard: None, databases: Databases::default() }
+        .text(node)
 }
 
 macro_rules! fields {

@@ -174,6 +174,11 @@ impl Writer<'_> {
         self.raw(self.either(b"*2\r\n", b">2\r\n")).integer(id)
     }
 
+    /// The same for news, which answers no request.
+    pub fn tag_news(&mut self) -> &mut Self {
+        self.raw(self.either(b"*2\r\n", b">2\r\n")).integer(-1)
+    }
+
     /// The same for a reply that holds only if witnesses confirm `term`.
     pub fn tag_unconfirmed(&mut self, id: u64, term: u64) -> &mut Self {
         self.raw(self.either(b"*3\r\n", b">3\r\n")).integer(id).integer(term)

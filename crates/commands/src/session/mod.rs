@@ -6,6 +6,7 @@ mod combine;
 mod counting;
 mod entry;
 mod group_look;
+mod lead;
 mod overdue;
 mod pace;
 mod pages;
@@ -29,6 +30,7 @@ use std::fmt::Display;
 use skein_data::{Answer, AwaitedKey, Map, ShardId};
 
 use self::counting::Counting;
+pub use self::lead::tell_of_lead;
 use self::pages::{Pages, is_page};
 pub use self::patience::Patience;
 use self::pipeline::Pipeline;

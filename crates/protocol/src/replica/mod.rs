@@ -413,12 +413,14 @@ impl Replica {
             None if self.is_replaying() => (Role::Recovering, Some(Waiting::Store)),
             None => (Role::Follower, None),
         };
+        let heir = self.group.handed_over().map(|(_, heir)| heir);
         Status {
             role,
             waiting,
             stall: self.group.condition(&self.cx).stall(&self.cx),
             is_cut_off: self.group.detector.is_cut_off(&self.cx),
             holds_up_clients: self.group.holds_up_clients(&self.cx),
+            next_leader: self.group.known_leader().and_then(|ballot| ballot.owner).or(heir),
             has_successor: self.group.handover.has_successor(),
             is_draining: self.group.handover.is_draining,
             ballot: self.group.promised(),

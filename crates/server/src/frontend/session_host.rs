@@ -119,6 +119,10 @@ impl NodeInfo for SessionHost {
         self.stats.loop_stats.lock().role().name()
     }
 
+    fn leads(&self) -> bool {
+        self.stats.loop_stats.lock().role() == skein_protocol::Role::Leader
+    }
+
     fn ballot(&self) -> u64 {
         self.stats.loop_stats.lock().status.as_ref().map_or(0, |status| status.ballot.number())
     }
@@ -163,9 +167,15 @@ impl NodeInfo for SessionHost {
     /// follower.
     fn extra_info(&self) -> Vec<(&'static str, String)> {
         let config = self.membership.current();
-        let replicas = config.shards[usize::from(self.membership.me.shard)].nodes.iter();
+        let nodes = config.shards[usize::from(self.membership.me.shard)].nodes.iter();
+        let replicas = Vec::from_iter(nodes.map(|node| node.client.to_string()));
+        let leader = self.stats.loop_stats.lock().status.as_ref().and_then(|status| status.next_leader);
         vec![
-            ("skein_replicas", replicas.map(|node| node.client.to_string()).collect::<Vec<_>>().join(",")),
+            ("skein_replicas", replicas.join(",")),
+            (
+                "skein_leader",
+                leader.and_then(|it| replicas.get(usize::from(it))).cloned().unwrap_or_default(),
+            ),
             ("skein_cluster", config.cluster.to_string()),
             ("skein_level", self.level().to_string()),
             ("skein_lag_blocks", self.stats.follower_lag_blocks.load(Relaxed).to_string()),

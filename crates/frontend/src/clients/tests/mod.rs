@@ -1,5 +1,7 @@
 //! Frontends with the test in the place of the sockets, the replica and the clock. The simulator runs them in a cluster.
 
+mod lead;
+
 use skein_commands::script::ScriptCache;
 use skein_commands::{Member, NodeInfo, Session, SlowScript};
 use skein_data::{Answer, KeySource, Op, Output, SlotMap, ValueType, WalkResult};
@@ -76,6 +78,7 @@ impl Socket for Sink {
 struct Node {
     scripts: ScriptCache,
     passed_us: u64,
+    has_given_way: bool,
 }
 
 impl ScriptHost for Node {
@@ -99,7 +102,7 @@ impl NodeInfo for Node {
     }
 
     fn role(&self) -> &str {
-        "leader"
+        if self.has_given_way { "follower" } else { "leader" }
     }
 
     fn ballot(&self) -> u64 {
