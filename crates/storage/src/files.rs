@@ -151,8 +151,8 @@ pub(crate) fn read_sealed<T: DeserializeOwned>(path: &Path) -> Result<T, Error> 
 }
 
 /// Opens a file of which no more should be read than is asked for.
-pub(crate) fn open_for_random_reads(path: &Path) -> Result<File, Error> {
-    let file = File::open(path).at(path)?;
+pub(crate) fn open_for_random_reads(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
     file.expect_random_reads();
     Ok(file)
 }

@@ -123,6 +123,10 @@ impl File {
         OpenOptions { must_be_new: true, ..Self::options() }.write(true).create(true).open(path)
     }
 
+    pub(super) fn is_simulated(&self) -> bool {
+        matches!(self.0, Handle::Simulated(_))
+    }
+
     /// The file's metadata.
     pub fn metadata(&self) -> io::Result<Metadata> {
         match &self.0 {

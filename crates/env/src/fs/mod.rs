@@ -1,6 +1,7 @@
 //! Files, as in [`std::fs`]. A path that lies on a simulated [`Disk`](crate::sim::Disk) leads there.
 
 mod file;
+mod kept;
 
 use std::ffi::OsString;
 use std::fs as os;
@@ -10,6 +11,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 pub use self::file::{File, OpenOptions};
+pub use self::kept::{KeptFile, open_files_limit};
 use crate::sim::image::{Image, Inode, PAGE_BYTES};
 use crate::sim::mounts;
 

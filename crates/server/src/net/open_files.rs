@@ -5,13 +5,13 @@
 use std::os::fd::AsRawFd;
 use std::sync::LazyLock;
 
-use rustix::process::{Resource, getrlimit};
+use skein_env::fs::{KeptFile, open_files_limit};
 
 const MAX_CLIENTS: usize = 10_000;
 const MAX_UNAUTHENTICATED: usize = 1_024;
 
-/// For the store's tables, the log, and the links to other nodes. They get half of a lower limit.
-const RESERVED_FILES: usize = 5_120;
+/// For the log, compactions and the links to other nodes. They get a quarter of a lower limit. The store's tables have [their own share](KeptFile).
+const RESERVED_FILES: usize = 2_560;
 
 /// For the pollers of its threads, its listeners and the like. They get at most an eighth of the limit.
 const FIXED_FILES: usize = 32;
@@ -33,7 +33,7 @@ pub(crate) struct Shares {
 /// This process's shares.
 pub(crate) fn shares() -> Shares {
     static SHARES: LazyLock<Shares> = LazyLock::new(|| {
-        let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+        let limit = open_files_limit();
         let shares = Shares::of(limit);
         if shares.clients < MAX_CLIENTS {
             tracing::info!("the limit of {limit} open files leaves room for {} clients", shares.clients);
@@ -45,7 +45,8 @@ pub(crate) fn shares() -> Shares {
 
 impl Shares {
     fn of(limit: usize) -> Self {
-        let left = limit - RESERVED_FILES.min(limit / 2) - FIXED_FILES.min(limit / 8);
+        let left =
+            limit - KeptFile::share_of(limit) - RESERVED_FILES.min(limit / 4) - FIXED_FILES.min(limit / 8);
         let unauthenticated = (left / (4 * PORTS)).clamp(1, MAX_UNAUTHENTICATED);
         let clients = left.saturating_sub(PORTS * unauthenticated).min(MAX_CLIENTS);
         Self { clients, unauthenticated, first_spare: limit - limit / 16 }
@@ -68,7 +69,7 @@ mod tests {
             let Shares { clients, unauthenticated, first_spare } = Shares::of(limit);
             let most = clients + PORTS * unauthenticated;
             assert!(clients > unauthenticated && most < first_spare, "{limit}");
-            assert!(limit - most >= RESERVED_FILES.min(limit / 2), "{limit}");
+            assert!(limit - most >= KeptFile::share_of(limit) + RESERVED_FILES.min(limit / 4), "{limit}");
         }
         let usual = Shares::of(65_536);
         assert_eq!((usual.clients, usual.unauthenticated), (MAX_CLIENTS, MAX_UNAUTHENTICATED));

@@ -372,6 +372,7 @@ impl Flusher<'_> {
     fn choose(&self, section: Section, runs: &[Run], groups: &[Group]) -> Option<Range<usize>> {
         let shape = |group: &Group| policy::Shape {
             bytes: runs[group.runs.clone()].iter().map(Run::bytes).sum(),
+            runs: group.runs.len(),
             has_filter: group.has_filter(),
             busy: runs[group.runs.clone()].iter().any(|run| self.is_busy(run)),
         };

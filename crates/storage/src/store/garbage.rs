@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use skein_data::{Section, Space};
+use skein_data::{Database, Section, Space};
 
 use super::compaction::Compaction;
 use super::encoding::TOMBSTONE;
@@ -23,7 +23,7 @@ use crate::Error;
 /// The estimate's standard error is then under 2% of the section's size.
 const SAMPLES: u64 = if cfg!(test) { 64 } else { 512 };
 
-/// How much garbage a section may hold: a share of its size, and some bytes besides.
+/// How much garbage a section may hold: a share of its size, and some bytes besides, which it shares with other databases.
 struct Tolerance {
     one_part_in: u64,
     bytes: u64,
@@ -36,6 +36,15 @@ impl Tolerance {
     /// overwrites would rewrite the store at every pause in the load.
     const DELETED_WHEN_IDLE: Self =
         Self { one_part_in: 20, bytes: if cfg!(test) { 1 << 10 } else { 1 << 20 } };
+
+    /// What is left for each large section of this space. A small one fits in an equal share, and takes only its size.
+    fn shared(self, manifest: &Manifest, space: Space) -> Self {
+        let size = |database| manifest.runs(Section { database, space }).iter().map(Run::bytes).sum::<u64>();
+        let (small, large): (Vec<_>, Vec<_>) =
+            Database::all().map(size).partition(|&bytes| bytes <= self.bytes / Database::COUNT as u64);
+        let left_bytes = self.bytes - small.iter().sum::<u64>();
+        Self { bytes: left_bytes.checked_div(large.len() as u64).unwrap_or(self.bytes), ..self }
+    }
 
     fn of(&self, bytes: u64) -> u64 {
         self.bytes + bytes / self.one_part_in
@@ -63,7 +72,12 @@ pub(super) fn estimate(
     let runs = manifest.runs(section);
     let bytes_in = |runs: &[Run]| runs.iter().map(Run::bytes).sum::<u64>();
     let bytes = bytes_in(runs);
-    let for_deleted = if is_idle { Tolerance::DELETED_WHEN_IDLE } else { Tolerance::ANY };
+    if runs.is_empty() {
+        return Ok(None);
+    }
+    let [for_any, for_deleted] =
+        [Tolerance::ANY, if is_idle { Tolerance::DELETED_WHEN_IDLE } else { Tolerance::ANY }]
+            .map(|tolerance| tolerance.shared(manifest, section.space));
     if bytes <= for_deleted.of(bytes) {
         return Ok(None);
     }
@@ -106,7 +120,7 @@ pub(super) fn estimate(
         tables.extend(covered.filter(|number| !purged.contains(number)).map(|number| (run.id, number)));
     }
     let numbers = BTreeSet::from_iter(tables.iter().map(|&(_, number)| number));
-    let kinds = [(dead, Tolerance::ANY), (deleted, for_deleted)]
+    let kinds = [(dead, for_any), (deleted, for_deleted)]
         .map(|(samples, tolerance)| (samples, (tolerance.of(bytes) / step_bytes) as usize));
     let left =
         |samples: &[(usize, u64)]| samples.iter().filter(|(_, table)| !numbers.contains(table)).count();

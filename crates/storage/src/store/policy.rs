@@ -11,6 +11,8 @@
 //! The last hundred flushes or so share a few [filters](super::filter), and are left as they are. Older ones are compacted
 //! 64 at a time, and then by *tiers*: a run is rewritten only when many times its size has gathered on top of it.
 //!
+//! Tiny flushes are not left so long. Each takes a file, in each of up to 96 sections, and rewriting them costs next to nothing.
+//!
 //! That bounds the number of runs and not the space that they waste, which [`garbage`](super::garbage) sees to.
 
 use std::ops::Range;
@@ -27,6 +29,9 @@ pub(super) const FILTERS: usize = if cfg!(test) { 2 } else { 4 };
 /// compacted anyway.
 pub(super) const BACKLOG_LIMIT: usize = 24;
 const HASTE_STEP: usize = 4;
+/// A filter's runs are compacted once it has this many, if their mean size is below the second.
+const FEW_RUNS: usize = 8;
+const TINY_RUN_BYTES: u64 = 128 << 10;
 
 /// Whether the space is mostly read a key at a time. Reading a range costs a search in every run, and no filter helps it.
 pub(super) fn wants_filters(space: Space) -> bool {
@@ -59,6 +64,7 @@ pub(super) fn haste(backlog: usize) -> f64 {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Shape {
     pub bytes: u64,
+    pub runs: usize,
     pub has_filter: bool,
     /// Whether any of it is being compacted, or waits for a repair.
     pub busy: bool,
@@ -67,8 +73,11 @@ pub(super) struct Shape {
 /// Chooses among `groups`, which go from the newest to the oldest.
 pub(super) fn choose(groups: &[Shape], growth: u64) -> Option<Range<usize>> {
     let filtered = Vec::from_iter((0..groups.len()).filter(|&at| groups[at].has_filter && !groups[at].busy));
+    let is_tiny = |group: Shape| group.runs >= FEW_RUNS && group.bytes < group.runs as u64 * TINY_RUN_BYTES;
     let due = match filtered[..] {
-        _ if filtered.len() <= FILTERS => None,
+        _ if filtered.len() <= FILTERS => {
+            filtered.iter().rfind(|&&at| is_tiny(groups[at])).map(|&at| at..at + 1)
+        }
         [.., next, oldest] if next + 1 == oldest => Some(next..oldest + 1),
         _ => filtered.last().map(|&oldest| oldest..oldest + 1),
     };
@@ -95,7 +104,7 @@ mod tests {
     use super::*;
 
     fn run(bytes: u64) -> Shape {
-        Shape { bytes, has_filter: false, busy: false }
+        Shape { bytes, runs: 1, has_filter: false, busy: false }
     }
 
     fn filtered(bytes: u64) -> Shape {
@@ -152,6 +161,13 @@ mod tests {
     fn ever_smaller_flushes_do_not_pile_up() {
         let sizes = (0..100).map(|step| (1e9 * 0.85_f64.powi(step)) as u64);
         assert_eq!(grow(GROWTH, sizes.map(run)).1, BACKLOG_LIMIT);
+    }
+
+    #[test]
+    fn a_filter_is_compacted_early_only_if_it_has_several_tiny_runs() {
+        let of = |runs, each_bytes| Shape { runs, ..filtered(runs as u64 * each_bytes) };
+        assert_eq!(choose(&[of(FEW_RUNS, 100), of(32, 1 << 20)], GROWTH), Some(0..1));
+        assert_eq!(choose(&[of(FEW_RUNS - 1, 100), of(32, TINY_RUN_BYTES)], GROWTH), None);
     }
 
     #[test]

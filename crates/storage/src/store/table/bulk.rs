@@ -26,7 +26,7 @@ impl<'a> BulkReader<'a> {
         let open = || {
             let file = files::open_for_direct_reads(&table.file.path).ok()?;
             // The name may be another file's by now.
-            file.metadata().ok()?.is_same_file(&table.handle.metadata().ok()?).then_some(file)
+            file.metadata().ok()?.is_same_file(&table.handle().ok()?.metadata().ok()?).then_some(file)
         };
         Self {
             table,

@@ -98,13 +98,14 @@ impl Table {
     /// Finds the holes, unless that has been done and they are still there. Only those that are `unpatched` are checked.
     pub fn diagnose(&self, section: Section, unpatched: impl Fn(&Hole) -> bool) -> Arc<Diagnosis> {
         let (earlier, parity) = (self.diagnosis(), self.metadata.footer.parity());
-        let mut decoder =
-            parity.min().map(|offset| Decoder::new(&self.handle, self.bytes() as usize, offset));
+        let handle = self.handle().ok();
+        let mut decoder = (handle.as_deref().zip(parity.min()))
+            .map(|(file, offset)| Decoder::new(file, self.bytes() as usize, offset));
         let has_healed = |hole: &Hole| unpatched(hole) && self.retry(section, hole, decoder.as_mut());
         if let Some(diagnosis) = earlier.clone().filter(|earlier| !earlier.holes.iter().any(has_healed)) {
             return diagnosis;
         }
-        self.handle.read_ahead(self.metadata.bytes as usize, 0);
+        handle.iter().for_each(|file| file.read_ahead(self.metadata.bytes as usize, 0));
         let (mut intact, mut holes) = (Vec::new(), Vec::new());
         let (mut start, mut failed_from) = (Included(self.metadata.first.clone()), None);
         let hole = |bounds, blocks| {
@@ -194,7 +195,7 @@ impl Table {
                 return Err(self.damaged("it is missing".into()));
             }
             // The file system has no direct reads, or the process is out of descriptors.
-            Err(_) => hash(&self.handle),
+            Err(_) => hash(&*self.handle()?),
         };
         if checksum.map_err(|error| self.damaged(error.to_string()))? != self.metadata.checksum {
             return Err(self.damaged("its checksum is wrong".into()));

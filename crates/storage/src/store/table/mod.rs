@@ -20,6 +20,7 @@ mod damage;
 mod file_manager;
 mod filter;
 mod footer;
+mod handle;
 mod hash_index;
 mod parity;
 mod resident;
@@ -36,7 +37,7 @@ use std::sync::{Arc, OnceLock};
 use arc_swap::ArcSwap;
 use serde::{Deserialize, Serialize};
 use skein_data::limits::CHEAP_COST_BYTES;
-use skein_env::fs::File;
+use skein_env::fs::KeptFile;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::blocks::BlockList;
@@ -56,8 +57,8 @@ pub use self::scan::Direction;
 pub(super) use self::scan::OwnedRow;
 use super::burst::Burst;
 use super::encoding::{self, SortKey};
-use crate::Error;
 use crate::compression::{self, Buffer};
+use crate::error::{At, Error};
 use crate::files::{self, BURST_BYTES};
 
 /// What the manifest records about a table.
@@ -143,7 +144,7 @@ pub(super) struct Table {
     blocks_end: u32,
     pub metadata: TableMetadata,
     /// Declared before `file`, and so closed before the file is removed.
-    handle: File,
+    kept_file: OnceLock<KeptFile>,
     pub file: TableFile,
 }
 
@@ -158,12 +159,13 @@ impl Table {
         metadata: TableMetadata,
         settle: impl FnOnce(&Self),
     ) -> Result<Arc<Self>, Error> {
-        let handle = files::open_for_random_reads(&file.path)?;
+        let handle = files::open_for_random_reads(&file.path).at(&file.path)?;
         let list = footer::read_blocks(&handle, &file, &metadata)?;
         let (blocks_end, health) = (list.ends.last().copied().unwrap_or(0), Health::new());
-        let (resident, demand, kept_list) = Default::default();
+        let (resident, demand, kept_list, kept_file) = Default::default();
         let table =
-            Arc::new(Self { resident, demand, health, kept_list, blocks_end, metadata, handle, file });
+            Arc::new(Self { resident, demand, health, kept_list, blocks_end, metadata, kept_file, file });
+        table.keep(handle);
         if table.list_bytes() == 0 {
             table.kept_list.get_or_init(|| list.into());
         }
@@ -286,11 +288,12 @@ impl Table {
 
     fn read(&self, bytes: &mut [u8], offset: u64, mode: ReadMode) -> Result<(), LookupError> {
         if matches!(mode, ReadMode::CachedOnly | ReadMode::CachedOfAnySize | ReadMode::ReadAhead)
-            && let Some(was_cached) = self.handle.read_if_cached(bytes, offset)
+            && let handle = self.handle()?
+            && let Some(was_cached) = handle.read_if_cached(bytes, offset)
         {
             self.file.file_manager.read_calls.fetch_add(1, Relaxed);
             if !was_cached && mode == ReadMode::ReadAhead {
-                self.handle.read_ahead(bytes.len(), offset);
+                handle.read_ahead(bytes.len(), offset);
             }
             return if was_cached { Ok(()) } else { Err(LookupError::Skipped(Skipped::Uncached)) };
         }
@@ -300,7 +303,7 @@ impl Table {
     /// A sector that the disk cannot read is damage like any other.
     fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<(), Error> {
         self.file.file_manager.read_calls.fetch_add(1, Relaxed);
-        self.handle.read_exact_at(bytes, offset).map_err(|error| self.damaged(error.to_string()))
+        self.handle()?.read_exact_at(bytes, offset).map_err(|error| self.damaged(error.to_string()))
     }
 
     fn bucket_offset(&self, number: u32) -> u64 {

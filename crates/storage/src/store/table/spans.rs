@@ -30,7 +30,7 @@ impl Table {
     pub(super) fn list(&self) -> Result<Arc<BlockList>, Error> {
         let list = match self.list_in_memory() {
             Some(list) => list,
-            None => footer::read_blocks(&self.handle, &self.file, &self.metadata)
+            None => footer::read_blocks(&*self.handle()?, &self.file, &self.metadata)
                 .map_err(|error| self.damaged(format!("its list of blocks cannot be read: {error}")))?
                 .into(),
         };

@@ -45,6 +45,22 @@ fn overwrites_do_not_pile_up_on_a_store_that_is_never_idle() {
 }
 
 #[test]
+fn all_databases_share_one_allowance_of_garbage() {
+    let mut rig = Rig::new(0);
+    // Each stays within what one alone may hold, and has too few runs for the policy.
+    for timestamp in 0..3 {
+        let write = |database: skein_data::Database| (database.key("k"), Some(record(timestamp, 5_000)));
+        rig.writer.write(skein_data::Database::all().map(write).collect());
+        rig.checkpoint(0);
+        rig.settle();
+    }
+    rig.write(key(1), None);
+    let store = &rig.reader.store;
+    let bytes = || store.versions.manifest().tables().map(|table| table.bytes()).sum::<u64>();
+    eventually("compactions", || bytes() < 16 * 5_000 * 3 / 2);
+}
+
+#[test]
 fn an_idle_store_gives_back_the_room_of_what_was_deleted() {
     let mut rig = Rig::new(0);
     rig.set(0..1_000, Some(0));
