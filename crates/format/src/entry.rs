@@ -62,6 +62,8 @@ pub enum Entry {
     Withdrawn(Destinations),
     /// As [`Published`](Self::Published), and with all keyspace events of that delivery, which may be none. Since level 5.
     Announced(Vec<skein_data::Publication>),
+    /// The transaction is decided so, but stays open, because the leader's data contradicts its verdict; see `holding`. Since level 5.
+    Hold(TxnId, Arc<Decision>),
 }
 
 impl Entry {

@@ -36,9 +36,12 @@ pub struct TxnTable {
     /// Which slots the shard has. In a checkpoint it follows the rest, unless it is the default.
     #[serde(skip)]
     pub shard_state: Arc<ShardState>,
-    /// Changes are recorded until the shard's time is this. In a checkpoint it comes last, unless it has passed.
+    /// Changes are recorded until the shard's time is this. In a checkpoint it comes next, unless it has passed.
     #[serde(skip)]
     pub records_until_ms: u64,
+    /// The decisions of the open transactions that a leader has [held](Entry::Hold). In a checkpoint they come last, if there are any.
+    #[serde(skip)]
+    pub held: BTreeMap<TxnId, Arc<Decision>>,
     /// The last nonce of a tick. No checkpoint has it.
     #[serde(skip)]
     pub nonce: u64,
@@ -64,8 +67,10 @@ impl TxnTable {
             [] => Ok(table),
             _ => {
                 let (shard_state, rest) = postcard::take_from_bytes(rest)?;
-                let records_until_ms = if rest.is_empty() { 0 } else { postcard::from_bytes(rest)? };
-                Ok(Self { shard_state, records_until_ms, ..table })
+                let (records_until_ms, rest) =
+                    if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest)? };
+                let held = if rest.is_empty() { BTreeMap::new() } else { postcard::from_bytes(rest)? };
+                Ok(Self { shard_state, records_until_ms, held, ..table })
             }
         });
         decoded.expect("a checksummed checkpoint holds a txn_table")
@@ -78,11 +83,15 @@ impl TxnTable {
         let open_bytes: usize = self.open.values().map(|proposed| proposed.part.len() + ENTRY_BYTES).sum();
         let mut buffer = Vec::with_capacity(open_bytes + ENTRY_BYTES * self.ended.len());
         encode(self, &mut buffer);
-        if *self.shard_state != ShardState::default() || self.records() {
+        let holds = !self.held.is_empty();
+        if *self.shard_state != ShardState::default() || self.records() || holds {
             encode(&self.shard_state, &mut buffer);
         }
-        if self.records() {
+        if self.records() || holds {
             encode(&self.records_until_ms, &mut buffer);
+        }
+        if holds {
+            encode(&self.held, &mut buffer);
         }
         Checkpoint {
             position: self.position,
@@ -173,12 +182,7 @@ impl TxnTable {
                 Entry::Amend(id, part) => {
                     self.open.get_mut(&id).expect("only what is open is amended").part = part;
                 }
-                Entry::Date(id, now_ms) => {
-                    self.open.get_mut(&id).expect("only what is open is dated").date(now_ms);
-                    // A time that was held may be earlier than the last one logged.
-                    self.window.now_ms = self.window.now_ms.max(now_ms);
-                    self.window_ballot = Some(position.ballot);
-                }
+                Entry::Date(id, now_ms) => self.date(id, now_ms),
                 Entry::Skip(id, decision) => {
                     let mut proposed = self.open.remove(&id).expect("only what was proposed is skipped");
                     self.end_decided(id, &mut proposed, decision, fate.take());
@@ -188,6 +192,7 @@ impl TxnTable {
                     let part = &mut self.open.get_mut(&id).expect("only what is open gets a vote").part;
                     *part = part.with_vote(&verdict);
                 }
+                Entry::Hold(id, decision) => _ = self.held.insert(id, decision),
                 Entry::Withdrawn(healthy) => fate = Some(healthy),
                 Entry::Published(all) | Entry::Announced(all) => published.messages.extend(all),
                 Entry::Slots(state) => self.shard_state = state,
@@ -208,6 +213,14 @@ impl TxnTable {
             }
         }
         self.open.extend(latest);
+        self.held.retain(|id, _| self.open.contains_key(id));
+    }
+
+    fn date(&mut self, id: TxnId, now_ms: u64) {
+        self.open.get_mut(&id).expect("only what is open is dated").date(now_ms);
+        // A time that was held may be earlier than the last one logged.
+        self.window.now_ms = self.window.now_ms.max(now_ms);
+        self.window_ballot = Some(self.position.ballot);
     }
 
     fn end_decided(

@@ -6,11 +6,16 @@
 //! - The leader gives way once, in case only its own data is wrong. A successor that agrees with the verdict delivers the part.
 //! - Otherwise an operator [releases](crate::Replica::force) it.
 //! - A deposed leader's data may contradict any decision. So nobody is told before a later entry has committed.
+//! - The decision is logged by then, for the other shards may no longer give a successor the same: a forced recovery can make one forget it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use super::{Env, Scheduler};
-use crate::{Event, Index, TxnId};
+use skein_data::Level;
+
+use super::{Entry, Env, Scheduler};
+use crate::learner::Learned;
+use crate::{Decision, Event, Index, Outcome, TxnId};
 
 /// The held parts, each with the block that must commit before it is reported. That is `None` once it has been.
 #[derive(Clone, Debug, Default)]
@@ -32,10 +37,20 @@ pub(super) fn is_forced(id: TxnId, env: &Env) -> bool {
     env.cx.settings.forced.iter().any(|name| name == "all" || *name == format!("{id:?}"))
 }
 
+/// Gives a new leader the decisions that its predecessors have held, before it can hear anything else.
+pub(super) fn inherit_decisions(scheduler: &mut Scheduler, env: &mut Env) {
+    for (&id, decision) in &env.txn_table.held {
+        scheduler.on_learned(id, &Learned::Outcome(Outcome::Decided(decision.clone())), env);
+    }
+}
+
 /// Takes the place of a contradicted part's delivery, now and whenever it is woken.
 #[cold]
-pub(super) fn hold(scheduler: &mut Scheduler, id: TxnId, env: &mut Env) {
+pub(super) fn hold(scheduler: &mut Scheduler, id: TxnId, decision: Arc<Decision>, env: &mut Env) {
     let Some(awaited) = scheduler.held.0.get_mut(&id) else {
+        if env.cx.settings.level >= Level::FIXES {
+            env.log_with_next(Entry::Hold(id, decision));
+        }
         let index = scheduler.confirm_leadership(id, env);
         scheduler.held.0.insert(id, Some(index));
         return;

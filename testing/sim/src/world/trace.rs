@@ -253,6 +253,7 @@ fn blocks(blocks: &[Block]) -> String {
             Entry::Date(id, _) => format!("date {id:?}"),
             Entry::Abandon(id) => format!("abandon {id:?}"),
             Entry::Skip(id, _) => format!("skip {id:?}"),
+            Entry::Hold(id, _) => format!("hold {id:?}"),
             Entry::Vote(id, _) => format!("vote on {id:?}"),
             Entry::Withdrawn(_) => "withdrawn".into(),
             Entry::Published(_) | Entry::Announced(_) => "published".into(),

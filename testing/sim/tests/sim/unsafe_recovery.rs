@@ -126,6 +126,17 @@ fn a_lender_holds_a_sale_whose_predecessor_its_decider_has_lost() {
     }
 }
 
+#[test]
+fn a_forced_recoverys_part_stays_held_through_restarts() {
+    let (mut cluster, lender) = lose_two_sales(false);
+    let held = cluster.status(lender).held;
+    for _ in 0..3 {
+        cluster.restart(lender);
+        cluster.run(30_000);
+        assert_eq!(cluster.status(lender).held, held);
+    }
+}
+
 fn force_held(cluster: &mut UncheckedCluster, node: NodeId) {
     let names = Vec::from_iter(cluster.status(node).held.iter().map(|id| format!("{id:?}")));
     cluster.forces = true;
@@ -134,9 +145,7 @@ fn force_held(cluster: &mut UncheckedCluster, node: NodeId) {
     cluster.run(5_000);
 }
 
-/// See journal/bugs/new-leader-drops-a-held-part.md.
 #[test]
-#[should_panic(expected = "the held part is dropped")]
 fn a_forced_recoverys_held_part_is_forced_after_a_restart() {
     let (mut cluster, lender) = lose_two_sales(false);
     assert_eq!(cluster.status(lender).held.len(), 1);
