@@ -17,7 +17,7 @@ A restore sorts the tail by timestamp. It keeps a transaction if each of its sha
 - Adds pass each other, but only if no condition's answer depends on which of them commit.
 - A shard that a transaction has only read records a receipt. If that is missing, the transaction may have read an unsaved write, and is omitted.
 - A transaction in doubt holds its keys, so nothing in the log depends on it. It does hold back the resolved timestamp, which is why the tail cannot use that.
-- A flush, a move or a script's `KEYS` counts as using every key of its shard.
+- A script's `KEYS` counts as reading every key of its shard. A flush uses and writes all keys of its databases, and [a move changes none](bugs/flush-in-an-outage-ends-a-shards-tail.md).
 
 ### What cannot
 
@@ -60,6 +60,4 @@ My first restore took the run's last tail. If the backup is still running, that 
 
 - No backup can start while a shard is down, since a cursor has only one hash of all shards' origins.
 - A restore uses only the tail of the latest chain's last run. If a shard fails within a second of a new base or of a second backup to the same place, that can be another run than the one which goes on.
-- A restore that has kept part of a tail names its moment by a digest. If it is interrupted and the backup goes on, no later attempt finds that moment, and it takes a new cluster. The moment would have to name the head and the tail's length.
-- A move, or a flush of any database, is omitted after any omitted write on its shard, and takes the rest of that shard's tail with it. Under load that lost 228 of 532 unrelated writes. A whole flip could be kept, since keys' hashes do not depend on shards.
 - Up to 500,000 transactions wait in memory for their other parts. If one shard's reader is over 250,000 behind the others, whole transactions can be omitted.

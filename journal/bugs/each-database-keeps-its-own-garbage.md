@@ -1,6 +1,6 @@
 # Each database keeps its own garbage
 
-Status: open. A model testing 0.4.0 as users would found it. No fix has been tried.
+Status: fixed. A model testing 0.4.0 as users would found it.
 
 Overwritten values are never freed while each database has under about 60 MiB of them. So 15 MiB of data can take 700 MiB.
 
@@ -10,10 +10,16 @@ What happens: each of 15 databases has 1 MiB of values, which one client overwri
 
 Cause: `garbage::estimate` (storage/src/store/garbage.rs) grants its fixed 48 MiB (`Tolerance::ANY`) to each section. There were six of those, and since each database has its own tables there are 96.
 
-Suggested fix, untried: share the fixed allowance among the sections that are in use.
+## Fix
 
-With CONTROL=1 all of the writes go to database 0.
+The databases share each space's allowance. A section that is smaller than a sixteenth of it takes only its size, and the larger ones divide the rest equally. A store with one database is compacted as before.
+
+Shares in proportion to size were not built. A tiny section beside a large one would get nothing, and be sampled and rewritten after every flush.
+
+## Cost
+
+Several small databases that are overwritten are compacted up to 16 times as often, each for a sixteenth of the garbage.
 
 ## Test
 
-`testing/known-bugs/each-database-keeps-its-own-garbage.py` is expected to fail.
+`all_databases_share_one_allowance_of_garbage` in `crates/storage/src/store/tests/space.rs`.

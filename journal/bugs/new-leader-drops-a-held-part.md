@@ -1,6 +1,6 @@
 # After a forced recovery, a new leader drops a held part
 
-Status: open. Found by a model testing [held parts](failover-skips-half-a-sale.md).
+Status: fixed. Found by a model testing [held parts](failover-skips-half-a-sale.md).
 
 ## How it showed
 
@@ -8,14 +8,20 @@ A decider was started empty with `bootstrap --lost-shard` during hot sales, and 
 
 ## Cause
 
-A hold and the outcome behind it are only in the leader's memory, so the next leader asks the other shards again. The recovered decider has never heard of the sale, and refuses it. That counts if it arrives before the third shard's outcome.
+A hold and the outcome behind it were only in the leader's memory, so the next leader asked the other shards again. The recovered decider has never heard of the sale, and refuses it. That counts if it arrives before the third shard's outcome.
 
 Without a forced recovery the decider keeps the outcome, and the hold survives.
 
-## What is left to do
+## Fix
 
-A hold would have to log its decision, which needs a new kind of entry and so a level. Until then the manual says to check the keys in any case. A forced recovery may leave transactions half applied anyway.
+From level 5 a leader logs the decision when it begins to hold a part (`Entry::Hold`), in the block that must commit before anybody is told. Checkpoints keep it while the part is open. A new leader takes it before it can hear from another shard.
+
+A leader that fails before that block has committed has reported nothing. Its successor may then get the recovered decider's refusal, as for any transaction that a forced recovery has lost.
+
+## Cost
+
+One more kind of entry, which only a contradiction causes.
 
 ## Test
 
-`a_forced_recoverys_held_part_is_forced_after_a_restart` in `testing/sim/tests/sim/unsafe_recovery.rs` is expected to fail.
+`a_forced_recoverys_held_part_is_forced_after_a_restart` and `a_forced_recoverys_part_stays_held_through_restarts` in `testing/sim/tests/sim/unsafe_recovery.rs`. The mutant is `HeldDecisionIsForgotten`.

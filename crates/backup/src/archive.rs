@@ -133,6 +133,11 @@ impl Chain {
         self.links[0].0
     }
 
+    /// The run whose head it is.
+    pub fn run(&self) -> RunId {
+        self.links[self.links.len() - 1].0
+    }
+
     pub fn segments(&self) -> Vec<String> {
         self.links
             .iter()

@@ -119,20 +119,17 @@ impl Restore {
     }
 
     /// The backup may have grown since the restore began.
-    fn chain_with(&self, moment: Moment) -> Option<&Chain> {
-        let has_it = |chain: &&Chain| {
-            chain.base().0 == moment.run && chain.last >= moment.last && self.until_ms.is_none()
-        };
-        self.archive.longest().into_iter().find(has_it)
+    fn chain_with(&self, moment: Moment) -> Option<(&Chain, Cut)> {
+        Cut::find(self.archive.chains.values(), moment).filter(|_| self.until_ms.is_none())
     }
 
     async fn resume(&self, moment: Moment) -> Result<Arc<Replay>> {
-        let chain = self.chain_with(moment).context(
+        let (chain, cut) = self.chain_with(moment).context(
             "the cluster has a part of another backup or moment; finish that restore, or make a new cluster",
         )?;
         self.progress
             .say("Going on with the moment of the interrupted restore, which is not the backup's latest.");
-        Replay::checked(&self.archive.place, chain, Cut::At(moment.last), &self.progress).await
+        Replay::checked(&self.archive.place, chain, cut, &self.progress).await
     }
 }
 

@@ -3,6 +3,8 @@
 //! A chain cannot pass a shard that is down, nor a transaction that is in doubt. So a run whose chain stands still also saves a **tail**: all that
 //! each shard has delivered beyond the chain. It ends once the chain has caught up. A restore [sifts](crate::replay) what is still beyond it.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use skein_client::feed::{FeedError, Reader, ReaderAhead};
@@ -79,22 +81,36 @@ impl Tails {
     }
 }
 
-/// The names of the segments of the tail that reaches beyond a chain, if any. That of an earlier run may be of another history.
-pub(crate) async fn beyond(place: &Place, chain: &Chain) -> Result<Vec<String>> {
-    let run = chain.links.last().expect("it has a base").0;
+/// A tail, as far as it was saved at some time.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Tail {
+    pub run: RunId,
+    pub segments: Range<u32>,
+    /// It has only what comes after this.
+    pub since: Timestamp,
+}
+
+impl Tail {
+    /// The one whose last segment is the one before `end`.
+    pub async fn ending(place: &Place, run: RunId, end: u32) -> Result<Self> {
+        let TailSegment { first, since, .. } = place.get(&run.tail(end.saturating_sub(1))).await?;
+        Ok(Self { run, segments: first..end, since })
+    }
+}
+
+/// The tail that reaches beyond a chain, if any. That of an earlier run may be of another history.
+pub(crate) async fn beyond(place: &Place, chain: &Chain) -> Result<Option<Tail>> {
+    let run = chain.run();
     let mut end = count_segments(place, run).await?;
     // The run may have gone on since the chain was read. A later tail would leave a gap.
     while end > 0 {
         let TailSegment { first, since, highest, .. } = place.get(&run.tail(end - 1)).await?;
         if since <= chain.last {
-            return Ok((first..end)
-                .filter(|_| highest > chain.last)
-                .map(|number| run.tail(number))
-                .collect());
+            return Ok((highest > chain.last).then_some(Tail { run, segments: first..end, since }));
         }
         end = first;
     }
-    Ok(Vec::new())
+    Ok(None)
 }
 
 /// A listing is only a hint, so it also looks beyond that, in growing steps.
@@ -119,19 +135,19 @@ mod tests {
         let (place, run) = (Place::in_memory().listing_only(2), RunId(1));
         let at = |counter| Timestamp { counter, shard: 0 };
         let chain = |last| Chain { links: vec![(run, 0)], last: at(last), ..Chain::default() };
-        assert!(beyond(&place, &chain(0)).await?.is_empty());
+        assert!(beyond(&place, &chain(0)).await?.is_none());
         for number in 0..40 {
             let (first, highest) = (number / 25 * 25, at(u64::from(number) + 1));
             let since = at(first.into());
             place
                 .put(&run.tail(number), &TailSegment { first, since, highest, ..Default::default() })
                 .await?;
-            let expected = Vec::from_iter((first..=number).map(|number| run.tail(number)));
+            let expected = Some(Tail { run, segments: first..number + 1, since });
             assert_eq!(beyond(&place, &chain(number.into())).await?, expected);
-            assert!(beyond(&place, &chain(highest.counter)).await?.is_empty());
+            assert!(beyond(&place, &chain(highest.counter)).await?.is_none());
         }
         // The run has gone on since this head was read.
-        assert_eq!(beyond(&place, &chain(24)).await?, Vec::from_iter((0..25).map(|it| run.tail(it))));
+        assert_eq!(beyond(&place, &chain(24)).await?, Some(Tail { run, segments: 0..25, since: at(0) }));
         Ok(())
     }
 }

@@ -103,9 +103,30 @@ impl Databases {
         is_new
     }
 
+    /// Whether some database is in both.
+    pub fn meets(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+
+    pub(crate) fn to_bytes(self) -> [u8; 2] {
+        self.0.to_le_bytes()
+    }
+
+    pub(crate) fn from_bytes(bytes: [u8; 2]) -> Self {
+        Self(u16::from_le_bytes(bytes))
+    }
+
     /// In order.
     pub fn iter(self) -> impl Iterator<Item = Database> {
         Database::all().filter(move |&database| self.contains(database))
+    }
+}
+
+impl std::ops::BitOr for Databases {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
     }
 }
 

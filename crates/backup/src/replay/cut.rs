@@ -6,11 +6,11 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
-use skein_data::{Change, ShardId, Timestamp};
+use anyhow::{Result, ensure};
+use skein_data::{Change, Moment, ShardId, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::archive::{Chain, Parts, is_reading};
+use crate::archive::{Chain, Parts, RunId, is_reading};
 use crate::place::Place;
 
 /// A change's time can be this much before its leader's wall clock, since the leader ignores smaller shifts between its two clocks.
@@ -28,6 +28,43 @@ pub(crate) fn time_of(parts: &[(ShardId, Change)]) -> u64 {
     if is_reading(parts) { dated_ms } else { dated_ms.min(proposed_ms(&parts[0].1)) + TIME_ERROR_MS }
 }
 
+/// A moment that has a part of a [tail](crate::tail). The chain and the tail may both grow, and it is still found by its [name](Self::name).
+#[derive(Clone, Copy)]
+pub(crate) struct TailMoment {
+    /// How many segments of tails its run had saved.
+    pub segments: u32,
+    /// How many of the chain's transactions it has from after the tail's beginning.
+    pub overlap: u64,
+}
+
+impl TailMoment {
+    const OVERLAP_BITS: u32 = 36;
+
+    /// What stands for it as [`Moment::last`]. It is above all timestamps, and has a hash of the run for a shard.
+    pub(super) fn name(self, run: RunId) -> Result<Timestamp> {
+        let segments = u64::from(self.segments);
+        ensure!(
+            segments >> (63 - Self::OVERLAP_BITS) == 0 && self.overlap >> Self::OVERLAP_BITS == 0,
+            "the backup's tail is too long"
+        );
+        Ok(Timestamp {
+            counter: 1 << 63 | segments << Self::OVERLAP_BITS | self.overlap,
+            shard: Self::tag(run),
+        })
+    }
+
+    /// The moment of this run that has this name.
+    fn named(Timestamp { counter, shard }: Timestamp, run: RunId) -> Option<Self> {
+        let fields = counter.checked_sub(1 << 63).filter(|_| shard == Self::tag(run))?;
+        let (segments, overlap) = (fields >> Self::OVERLAP_BITS, fields % (1 << Self::OVERLAP_BITS));
+        Some(Self { segments: segments as u32, overlap })
+    }
+
+    fn tag(run: RunId) -> ShardId {
+        xxh3_64_with_seed(&[], run.0) as ShardId
+    }
+}
+
 /// Where a replay ends.
 #[derive(Clone, Copy)]
 pub(crate) enum Cut {
@@ -35,11 +72,23 @@ pub(crate) enum Cut {
     At(Timestamp),
     /// At this timestamp, which is the chain's last, and with what can be kept of its [tail](crate::tail).
     Beyond(Timestamp),
+    /// Where an earlier one with a tail has ended.
+    Again(TailMoment),
     /// Before each shard's first transaction that came after this Unix time.
     Until(u64),
 }
 
 impl Cut {
+    /// The chain and the cut that give a moment again, however the backup has grown.
+    pub fn find<'a>(chains: impl Iterator<Item = &'a Chain>, moment: Moment) -> Option<(&'a Chain, Self)> {
+        let cut_in = |chain: &Chain| {
+            let with_tail = TailMoment::named(moment.last, chain.run()).map(Self::Again);
+            with_tail.or((chain.last >= moment.last).then_some(Self::At(moment.last)))
+        };
+        let on_base = chains.filter(|chain| chain.base().0 == moment.run);
+        on_base.filter_map(|chain| Some((chain, cut_in(chain)?))).max_by_key(|(chain, _)| chain.last)
+    }
+
     /// The cut, moved beyond all that the chain's base may have. Version 1 of the format, which alone has a head 0, has dated a chain's
     /// first moment without [`TIME_ERROR_MS`].
     pub(super) async fn beyond_base(self, place: &Place, chain: &Chain) -> Result<Self> {
@@ -51,8 +100,10 @@ impl Cut {
         })
     }
 
-    fn has(self, parts: &Parts) -> bool {
+    /// `overlap` counts the transactions after the tail's beginning, up to this one.
+    fn has(self, parts: &Parts, overlap: u64) -> bool {
         match self {
+            Self::Again(moment) => is_reading(parts) || overlap <= moment.overlap,
             // A restore that is resumed names only its last transaction.
             Self::At(last) | Self::Beyond(last) => is_reading(parts) || parts[0].1.timestamp <= last,
             Self::Until(ms) => time_of(parts) <= ms,
@@ -66,11 +117,14 @@ pub(super) struct Cutter {
     /// The shards of which it lacks a change.
     ended: BTreeSet<ShardId>,
     last: Timestamp,
+    /// Where the tail begins, if there is one, and how many later transactions it has taken.
+    tail_since: Option<Timestamp>,
+    pub overlap: u64,
 }
 
 impl Cutter {
-    pub fn new(cut: Cut) -> Self {
-        Self { cut, ended: BTreeSet::new(), last: Timestamp::default() }
+    pub fn new(cut: Cut, tail_since: Option<Timestamp>) -> Self {
+        Self { cut, ended: BTreeSet::new(), last: Timestamp::default(), tail_since, overlap: 0 }
     }
 
     pub fn takes(&mut self, parts: &Parts) -> bool {
@@ -79,22 +133,23 @@ impl Cutter {
             let shards = parts.iter().find_map(|(_, change)| change.shards());
             shards.is_some_and(|mut shards| shards.all(|shard| !self.ended.contains(&shard)))
         };
-        let takes = self.cut.has(parts) && (self.ended.is_empty() || is_independent());
+        let overlap = self.overlap + u64::from(self.tail_since.is_some_and(|since| timestamp > since));
+        let takes = self.cut.has(parts, overlap) && (self.ended.is_empty() || is_independent());
         match takes {
             _ if is_reading(parts) => {}
             false => self.ended.extend(parts.iter().map(|(shard, _)| shard)),
-            true if self.ended.is_empty() => self.last = timestamp,
+            true if self.ended.is_empty() => (self.last, self.overlap) = (timestamp, overlap),
             true => self.take_after_gap(timestamp),
         }
         takes
     }
 
-    pub fn take_after_gap(&mut self, timestamp: Timestamp) {
+    fn take_after_gap(&mut self, timestamp: Timestamp) {
         let seed = self.last.counter ^ u64::from(timestamp.shard);
         self.last.counter = 1 << 63 | xxh3_64_with_seed(&timestamp.counter.to_le_bytes(), seed);
     }
 
-    /// What it has taken, as [`Moment::last`](skein_data::Moment::last).
+    /// What it has taken, as [`Moment::last`].
     pub fn last(&self) -> Timestamp {
         self.last
     }
@@ -109,7 +164,7 @@ mod tests {
         let mut change = Change::default();
         (change.index, change.unix_ms, change.timestamp.counter) = (1, 1_000, 5_000_000);
         let parts = vec![(0, change)];
-        assert_eq!([1_001, 1_002].map(|ms| Cut::Until(ms).has(&parts)), [false, true]);
+        assert_eq!([1_001, 1_002].map(|ms| Cut::Until(ms).has(&parts, 0)), [false, true]);
     }
 
     #[test]
@@ -117,12 +172,12 @@ mod tests {
         let mut change = Change::default();
         (change.index, change.unix_ms, change.timestamp.counter) = (1, 6_000, 1_000_999);
         let parts = vec![(0, change)];
-        assert_eq!([1_000, 1_002].map(|ms| Cut::Until(ms).has(&parts)), [false, true]);
+        assert_eq!([1_000, 1_002].map(|ms| Cut::Until(ms).has(&parts, 0)), [false, true]);
     }
 
     /// Each transaction is its time, the shard that it writes, and all its shards if it names them.
     fn cut_at_50(transactions: &[(u64, ShardId, &[ShardId])]) -> (Vec<bool>, Timestamp) {
-        let mut cutter = Cutter::new(Cut::Until(50));
+        let mut cutter = Cutter::new(Cut::Until(50), None);
         let takes = transactions.iter().zip(9_000_000..).map(|(&(unix_ms, written, shards), counter)| {
             let mut change = Change::default();
             (change.index, change.unix_ms, change.timestamp.counter) = (1, unix_ms, counter);

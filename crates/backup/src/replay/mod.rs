@@ -17,18 +17,18 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use skein_data::{Moment, SLOTS};
+use skein_data::{Moment, SLOTS, Timestamp};
 
-use self::cut::Cutter;
 pub(crate) use self::cut::{Cut, time_of};
+use self::cut::{Cutter, TailMoment};
 pub(crate) use self::fills::{Fills, Owners};
 pub(crate) use self::rows::PieceRows;
-use self::sieve::Sieve;
+use self::sieve::{Sieve, Tally};
 use self::sorter::Sorter;
 use crate::archive::{Chain, Parts, Piece, is_reading};
 use crate::place::Place;
 use crate::progress::Progress;
-use crate::tail::{self, TailSegment};
+use crate::tail::{self, Tail, TailSegment};
 use crate::tokens::ClockLeads;
 
 /// How many segments are fetched and decoded ahead.
@@ -68,7 +68,14 @@ impl Replay {
     pub async fn new(place: &Place, chain: &Chain, cut: Cut, progress: &Progress) -> Result<Arc<Self>> {
         progress.say("Sorting the changes");
         let (pieces, cut) = (chain.pieces(place).await?, cut.beyond_base(place, chain).await?);
-        let (mut sorter, mut cutter) = (Sorter::new(&pieces)?, Cutter::new(cut));
+        let advise = |error| anyhow!("{error:#}; {}", advice(chain));
+        let tail = match cut {
+            Cut::At(_) | Cut::Until(_) => None,
+            Cut::Beyond(_) => tail::beyond(place, chain).await.map_err(advise)?,
+            Cut::Again(moment) => Some(Tail::ending(place, chain.run(), moment.segments).await?),
+        };
+        let (mut sorter, mut cutter) =
+            (Sorter::new(&pieces)?, Cutter::new(cut, tail.as_ref().map(|it| it.since)));
         let segments = stream::iter(chain.segments()).map(async |name| place.get_all::<Parts>(&name).await);
         let mut segments = segments.buffered(SEGMENTS_AHEAD);
         // Segments beyond the cut are read too, since other moments of the chain need them.
@@ -77,19 +84,20 @@ impl Replay {
                 if is_reading(parts) { sorter.add_reading(parts) } else { sorter.add(parts)? }
             }
         }
-        let moment_ms = match cut {
-            Cut::At(_) => chain.span.to_ms,
-            Cut::Until(ms) => ms,
-            Cut::Beyond(_) => {
-                let keep = |parts: &Parts| {
-                    cutter.take_after_gap(parts[0].1.timestamp);
-                    sorter.add(parts)
-                };
-                sift_tail(place, chain, progress, keep).await?
+        let (mut last, mut moment_ms) =
+            (cutter.last(), if let Cut::Until(ms) = cut { ms } else { chain.span.to_ms });
+        if let Some(tail) = tail {
+            let keep = |parts: &Parts| sorter.add(parts);
+            let tally = sift_tail(place, chain, (&tail, last.max(tail.since)), progress, keep)
+                .await
+                .map_err(advise)?;
+            if tally.kept > 0 {
+                let moment = TailMoment { segments: tail.segments.end, overlap: cutter.overlap };
+                (last, moment_ms) = (moment.name(tail.run).map_err(advise)?, moment_ms.max(tally.kept_ms));
             }
-        };
+        }
         Ok(Arc::new(Self {
-            moment: Moment { run: chain.base().0, last: cutter.last() },
+            moment: Moment { run: chain.base().0, last },
             pieces,
             clock_leads: ClockLeads::at(moment_ms),
             place: place.clone(),
@@ -108,25 +116,28 @@ impl Replay {
     }
 }
 
-/// Passes on what can be kept of a chain's tail, and tells the user. Returns the latest time in that or the chain.
+fn advice(chain: &Chain) -> String {
+    format!("--until {} restores the last moment of all shards", chain.span.to_ms)
+}
+
+/// Passes on what can be kept of a chain's tail, `after` the last transaction that is taken from the chain, and tells the user.
 async fn sift_tail(
     place: &Place,
     chain: &Chain,
+    (tail, after): (&Tail, Timestamp),
     progress: &Progress,
     keep: impl FnMut(&Parts) -> Result<()>,
-) -> Result<u64> {
-    let (mut sieve, mut read_ms) = (Sieve::new(chain.last, sieve::WINDOW, keep), Vec::new());
-    let advice = format!("--until {} restores the last moment of all shards", chain.span.to_ms);
-    let advise = |error| anyhow!("{error:#}; {advice}");
-    let names = stream::iter(tail::beyond(place, chain).await.map_err(advise)?);
-    let mut segments = names.map(async |name| place.get::<TailSegment>(&name).await).buffered(SEGMENTS_AHEAD);
-    while let Some(segment) = segments.try_next().await.map_err(advise)? {
+) -> Result<Tally> {
+    let (mut sieve, mut read_ms) = (Sieve::new(after, sieve::WINDOW, keep), Vec::new());
+    let get = async |number| place.get::<TailSegment>(&tail.run.tail(number)).await;
+    let mut segments = stream::iter(tail.segments.clone()).map(get).buffered(SEGMENTS_AHEAD);
+    while let Some(segment) = segments.try_next().await? {
         read_ms = segment.read_ms;
         sieve.add(segment.changes)?;
     }
     let tally = sieve.finish()?;
     if let Some(report) = tally.report(chain.span.to_ms, &read_ms) {
-        progress.say(&format!("{report}\n  {advice}, without any of these."));
+        progress.say(&format!("{report}\n  {}, without any of these.", advice(chain)));
     }
-    Ok(tally.kept_ms.max(chain.span.to_ms))
+    Ok(tally)
 }

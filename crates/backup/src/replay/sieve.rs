@@ -1,13 +1,14 @@
 //! Which transactions of a [tail](crate::tail) a restore keeps.
 //!
 //! One is kept if each of its shards has recorded it, and none of its parts has used a key that an earlier one has written which is not kept.
+//! A flush uses and writes all keys of its databases.
 //! Nothing that the tail lacks altogether can matter: a shard delivers conflicting transactions in order, and the tail has its log without a gap.
 //! So the transactions that are kept would have done the same without the others.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::Result;
-use skein_data::{Change, EditOp, ShardId, Timestamp};
+use skein_data::{Change, Database, Databases, EditOp, Handover, ShardId, Timestamp};
 
 use super::cut::time_of;
 use crate::archive::Parts;
@@ -26,6 +27,9 @@ const NAMED_KEYS: usize = 20;
 #[derive(Default)]
 struct Lacking {
     keys: HashSet<u32>,
+    /// The databases with any of them, and those all of whose keys are.
+    databases: Databases,
+    flushed: Databases,
     /// The shards with any of them.
     shards: BTreeSet<ShardId>,
     /// Those on which any key may be among them.
@@ -36,18 +40,41 @@ impl Lacking {
     fn add(&mut self, parts: &Parts) {
         for (shard, change) in parts.iter().filter(|(_, change)| !change.is_receipt()) {
             self.shards.insert(*shard);
-            match change.written() {
-                Some(keys) => self.keys.extend(keys),
-                None => _ = self.whole_shards.insert(*shard),
+            match (change.written(), change.flip) {
+                (Some(written), _) => {
+                    self.keys.extend(written.keys);
+                    self.databases = self.databases | written.databases;
+                    self.flushed = self.flushed | written.flushed;
+                }
+                // The source uses these slots no more. But a restore takes them to be its own, and would apply its flushes to them.
+                (None, Some(Handover { first, last, from, .. })) if from == *shard && !change.restores => {
+                    let moves = |it: &Database| it.slot().is_none_or(|slot| (first..=last).contains(&slot));
+                    self.databases = self.databases | Database::all().filter(moves).collect();
+                }
+                (None, _) => _ = self.whole_shards.insert(*shard),
             }
         }
     }
 
     fn may_matter_to(&self, parts: &Parts) -> bool {
         parts.iter().any(|(shard, change)| match change.used() {
-            Some(mut keys) => self.whole_shards.contains(shard) || keys.any(|key| self.keys.contains(&key)),
+            Some(used) => {
+                self.whole_shards.contains(shard)
+                    || used.databases.meets(self.flushed)
+                    || used.flushed.meets(self.databases)
+                    || used.keys.iter().any(|key| self.keys.contains(key))
+            }
             None => self.shards.contains(shard),
         })
+    }
+
+    /// Whatever is lacking on the source may now be on the target. Hashes and databases do not depend on shards.
+    fn follow(&mut self, Handover { from, to, .. }: Handover) {
+        for shards in [&mut self.shards, &mut self.whole_shards] {
+            if shards.contains(&from) {
+                shards.insert(to);
+            }
+        }
     }
 }
 
@@ -143,24 +170,39 @@ impl<Keep: FnMut(&Parts) -> Result<()>> Sieve<Keep> {
     /// Keeps what it can, and lets at most `room` others go on waiting.
     fn sift(&mut self, room: usize) -> Result<()> {
         let mut undecided = Lacking::default();
-        for (timestamp, mut parts) in std::mem::take(&mut self.waiting) {
-            if !is_whole(&parts) || self.left_out.may_matter_to(&parts) || undecided.may_matter_to(&parts) {
+        for (timestamp, parts) in std::mem::take(&mut self.waiting) {
+            if self.may_keep(&parts) && !undecided.may_matter_to(&parts) {
+                self.pass_on(parts)?;
+            } else {
                 undecided.add(&parts);
                 self.waiting.insert(timestamp, parts);
-                continue;
-            }
-            parts.retain(|(_, change)| !change.is_receipt());
-            if !parts.is_empty() {
-                (self.keep)(&parts)?;
-                self.tally.kept += 1;
-                self.tally.kept_ms = self.tally.kept_ms.max(time_of(&parts));
             }
         }
         while self.waiting.len() > room
             && let Some((_, parts)) = self.waiting.pop_first()
         {
-            self.left_out.add(&parts);
-            self.tally.leave_out(&parts);
+            if self.may_keep(&parts) {
+                self.pass_on(parts)?;
+            } else {
+                self.left_out.add(&parts);
+                self.tally.leave_out(&parts);
+            }
+        }
+        Ok(())
+    }
+
+    /// A flip changes no key. It only waits until all before it are decided, since it shifts their deadlines.
+    fn may_keep(&self, parts: &Parts) -> bool {
+        is_whole(parts) && (parts[0].1.flip.is_some() || !self.left_out.may_matter_to(parts))
+    }
+
+    fn pass_on(&mut self, mut parts: Parts) -> Result<()> {
+        parts[0].1.flip.into_iter().for_each(|flip| self.left_out.follow(flip));
+        parts.retain(|(_, change)| !change.is_receipt());
+        if !parts.is_empty() {
+            (self.keep)(&parts)?;
+            self.tally.kept += 1;
+            self.tally.kept_ms = self.tally.kept_ms.max(time_of(&parts));
         }
         Ok(())
     }

@@ -198,14 +198,7 @@ async fn keys_at_the_first_moment(head: u32, in_base: usize) -> Result<usize> {
     place.put(&run.head(head), &Some(&chain)).await?;
 
     let replay = Replay::new(&place, &chain, Cut::Until(5_000), &Progress::new(|_| {}, None)).await?;
-    let mut count = 0;
-    for piece in pieces {
-        let mut rows = PieceRows::new(replay.clone(), piece);
-        while let Some(batch) = rows.next().await? {
-            count += batch.len();
-        }
-    }
-    Ok(count)
+    Ok(values_of(&replay).await?.len())
 }
 
 #[tokio::test]
@@ -217,5 +210,53 @@ async fn the_first_moment_of_a_version_1_backup_has_whole_transactions() -> Resu
 #[tokio::test]
 async fn the_first_moment_of_a_later_backup_has_nothing_that_may_have_been_sent_after_it() -> Result<()> {
     assert_eq!(keys_at_the_first_moment(1, 0).await?, 0);
+    Ok(())
+}
+
+async fn values_of(replay: &Arc<Replay>) -> Result<BTreeMap<Key, Value>> {
+    let mut values = BTreeMap::new();
+    for &piece in &replay.pieces {
+        let mut rows = PieceRows::new(replay.clone(), piece);
+        while let Some(batch) = rows.next().await? {
+            values.extend(batch.into_iter().map(|(_, key, record)| (key, record.value)));
+        }
+    }
+    Ok(values)
+}
+
+#[tokio::test]
+async fn a_moment_with_a_tail_is_found_again_after_the_chain_and_the_tail_have_grown() -> Result<()> {
+    let (mut model, run, place) = (Model::default(), RunId(1), Place::in_memory());
+    let (mut pieces, progress) = (Vec::new(), Progress::new(|_| {}, None));
+    for range in 0..TAGS.len() {
+        pieces.push(model.take_piece(range, run, &place).await?);
+    }
+    place.put(&run.base(), &pieces).await?;
+    let mut moments = Vec::new();
+    // The tail begins after the first transaction, and stays two ahead of the chain.
+    let since = Timestamp { counter: 1, shard: 0 };
+    for number in 0..8 {
+        let timestamp = model.tick();
+        model.deliver(0, &Key::data("b"), Op::Add(1), None, timestamp);
+        let (mut parts, mut segment) = (model.commits[&timestamp].clone(), Vec::new());
+        parts[0].1.name_shards(&[0]);
+        skein_format::encode(&parts, &mut segment);
+        place.put_encoded(&run.segment(number), segment).await?;
+        if let Some(number) = number.checked_sub(1) {
+            let segment = TailSegment { since, highest: timestamp, changes: parts, ..TailSegment::default() };
+            place.put(&run.tail(number), &segment).await?;
+        }
+        let last = Timestamp { counter: timestamp.counter.saturating_sub(2).max(1), shard: 0 };
+        let chain = Chain { links: vec![(run, last.counter as u32)], last, ..Chain::default() };
+        let latest = Replay::new(&place, &chain, Cut::Beyond(last), &progress).await?;
+        moments.push((latest.moment, model.values()));
+        for (moment, values) in &moments {
+            let (chain, cut) = Cut::find([&chain].into_iter(), *moment).expect("the moment is found");
+            let again = Replay::new(&place, chain, cut, &progress).await?;
+            assert_eq!((again.moment, &values_of(&again).await?), (*moment, values));
+        }
+    }
+    let other = Chain { links: vec![(run, 1), (RunId(2), 0)], last: since, ..Chain::default() };
+    assert!(Cut::find([&other].into_iter(), moments[7].0).is_none(), "another run has another tail");
     Ok(())
 }

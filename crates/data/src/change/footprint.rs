@@ -5,7 +5,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Change, EditOp};
 use crate::traits::Subject;
-use crate::{Blob, Database, Key, Part, Space, Step};
+use crate::{Blob, Database, Databases, Key, Part, Space, Step};
 
 /// Stands for a key or a token. Two may have the same, and then only seem to conflict. This is a stored format.
 fn hash(database: Database, name: &[u8]) -> u32 {
@@ -20,28 +20,51 @@ fn hash_of_row(key: &Key) -> u32 {
     )
 }
 
-/// Whether it can depend on more than its own key.
+/// Whether it can depend on more than its own key, or than the databases that it flushes.
 fn is_wide(step: &Step) -> bool {
     match step.op.traits().subject {
         Subject::Key | Subject::Token => step.key.space == Space::All,
-        Subject::Previous | Subject::Ending => false,
-        Subject::KeyOrAll | Subject::Flushed | Subject::Shard | Subject::Script => true,
+        Subject::Previous | Subject::Ending | Subject::Flushed => false,
+        Subject::KeyOrAll | Subject::Shard | Subject::Script => true,
+    }
+}
+
+/// What a change has used, or written.
+#[derive(Clone, Debug, Default)]
+pub struct Footprint {
+    /// Hashes of keys and tokens.
+    pub keys: SmallVec<[u32; 16]>,
+    /// It has some key of each of these, or all.
+    pub databases: Databases,
+    /// It has all keys of these.
+    pub flushed: Databases,
+}
+
+impl Footprint {
+    fn add(&mut self, key: &Key) {
+        self.keys.push(hash_of_row(key));
+        if key.space.is_flushed() {
+            self.databases.insert(key.database);
+        }
     }
 }
 
 impl Change {
     /// Notes the keys that its part has used and not written, unless that may be any. It must have [named its shards](Self::name_shards).
-    /// The note goes just before those, also under a key of no slot.
+    /// The note goes just before those, also under a key of no slot. It has the keys' hashes, and then their databases, unless all are of database 0.
     pub fn note_reads(&mut self, part: &Part) {
-        let Some(written) = self.written().filter(|_| !part.steps.iter().any(is_wide)) else { return };
-        let mut written = SmallVec::<[_; 16]>::from_iter(written);
-        written.sort_unstable();
+        let Some(mut written) = self.written().filter(|_| !part.steps.iter().any(is_wide)) else { return };
+        written.keys.sort_unstable();
         let used = part.steps.iter().filter(|step| step.op.uses_key()).map(|step| &step.key);
-        let used = used.chain(part.token.as_ref().map(|token| &token.key)).map(hash_of_row);
-        let mut read = SmallVec::<[_; 16]>::from_iter(used.filter(|it| written.binary_search(it).is_err()));
-        read.sort_unstable();
-        read.dedup();
-        let name = SmallVec::<[u8; 64]>::from_iter(read.iter().flat_map(|hash| hash.to_le_bytes()));
+        let mut read = Footprint::default();
+        used.chain(part.token.as_ref().map(|token| &token.key)).for_each(|key| read.add(key));
+        read.keys.retain(|hash| written.keys.binary_search(hash).is_err());
+        read.keys.sort_unstable();
+        read.keys.dedup();
+        let mut name = SmallVec::<[u8; 64]>::from_iter(read.keys.iter().flat_map(|hash| hash.to_le_bytes()));
+        if !name.is_empty() && read.databases != only_zero() {
+            name.extend(read.databases.to_bytes());
+        }
         if self.shards().is_some() {
             self.writes.insert(self.writes.len() - 1, (Key { name: Blob::new(&name), ..Key::all() }, None));
         }
@@ -55,19 +78,35 @@ impl Change {
         self.reads_at().into_iter().for_each(|at| drop(self.writes.remove(at)));
     }
 
-    /// Hashes of the keys and tokens that it has read or written, or `None` if that may be any of its shard's. Only level 5 records reads.
-    pub fn used(&self) -> Option<impl Iterator<Item = u32>> {
-        let read = self.writes[self.reads_at()?].0.name.as_chunks().0.iter();
-        Some(read.map(|&bytes| u32::from_le_bytes(bytes)).chain(self.written()?))
+    /// What it has read or written, or `None` if that may be any key of its shard. Only level 5 records reads.
+    pub fn used(&self) -> Option<Footprint> {
+        let (read, rest) = self.writes[self.reads_at()?].0.name.as_chunks();
+        let mut used = self.written()?;
+        if !read.is_empty() {
+            used.keys.extend(read.iter().copied().map(u32::from_le_bytes));
+            used.databases = used.databases | rest.try_into().map_or(only_zero(), Databases::from_bytes);
+        }
+        Some(used)
     }
 
-    /// Those that it has written, or `None` if that may be any of its shard's.
-    pub fn written(&self) -> Option<impl Iterator<Item = u32>> {
-        let flushes = self.flushes || self.edits.iter().any(|edit| edit.op == EditOp::Flush);
-        let edited = self.edits.iter().map(|edit| hash(edit.database, &edit.key));
-        let rows = self.writes.iter().map(|(key, _)| key).filter(|key| key.space != Space::All);
-        (!flushes && !self.restores && self.flip.is_none()).then(|| edited.chain(rows.map(hash_of_row)))
+    /// What it has written, or `None` for a flip or the end of a restore, whose rows are in no change.
+    pub fn written(&self) -> Option<Footprint> {
+        if self.restores || self.flip.is_some() {
+            return None;
+        }
+        let flushed = self.flushed();
+        let mut written = Footprint { databases: flushed, flushed, ..Footprint::default() };
+        for edit in self.edits.iter().filter(|edit| edit.op != EditOp::Flush) {
+            written.keys.push(hash(edit.database, &edit.key));
+            written.databases.insert(edit.database);
+        }
+        self.writes.iter().filter(|(key, _)| key.space != Space::All).for_each(|(key, _)| written.add(key));
+        Some(written)
     }
+}
+
+fn only_zero() -> Databases {
+    Databases::from_iter([Database::ZERO])
 }
 
 #[cfg(test)]
@@ -88,13 +127,22 @@ mod tests {
     fn a_write_that_has_changed_nothing_is_a_read_and_the_note_is_no_row() {
         let receipt = receipt_of([(Key::data("fare"), Op::Get), (Key::data("hold"), Op::Delete)]);
         let expected = [b"fare", b"hold"].map(|name| hash(Database::ZERO, name));
-        assert_eq!(BTreeSet::from_iter(receipt.used().unwrap()), expected.into());
+        assert_eq!(BTreeSet::from_iter(receipt.used().unwrap().keys), expected.into());
         assert_eq!((receipt.rows().count(), Vec::from_iter(receipt.shards().unwrap())), (0, vec![0, 1]));
     }
 
     #[test]
     fn a_step_on_all_keys_may_have_used_any() {
-        assert!(receipt_of([(Key::all(), Op::Flush)]).used().is_none());
+        assert!(receipt_of([(Key::all(), Op::Get)]).used().is_none());
+    }
+
+    #[test]
+    fn the_note_names_the_databases_that_were_read() {
+        for numbers in [&[][..], &[0], &[3], &[0, 15]] {
+            let databases = Databases::from_iter(numbers.iter().map(|&number| Database::ALL[number]));
+            let used = receipt_of(databases.iter().map(|it| (it.key("fare"), Op::Get))).used().unwrap();
+            assert_eq!((used.databases, used.keys.len()), (databases, numbers.len()));
+        }
     }
 
     #[test]

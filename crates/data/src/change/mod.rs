@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::footprint::Footprint;
 use crate::executor::format_integer;
 use crate::{
     Acl, Blob, Control, ControlOp, Database, Databases, Handover, Key, Op, Part, Record, RestoreStage,

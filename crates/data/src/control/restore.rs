@@ -9,7 +9,7 @@ use crate::Timestamp;
 pub struct Moment {
     /// The run of `skein backup` that has archived it.
     pub run: u64,
-    /// It has the transactions up to this one. If it has passed over some, this is above all timestamps, and a digest of those that it has.
+    /// It has the transactions up to this one. If it has passed over some, this is above all timestamps, and stands for those that it has.
     pub last: Timestamp,
 }
 

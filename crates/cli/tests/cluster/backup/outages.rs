@@ -38,12 +38,15 @@ fn a_restore_keeps_the_later_writes_that_do_not_depend_on_a_shard_that_is_down()
     cluster.fault(Fault::Kill, "s2a");
     kill_process(backup, Signal::CONT).unwrap();
     write(&[format!("EVAL redis.call('SET',KEYS[2],redis.call('GET',KEYS[1])) 2 {told} {copy}")]);
+    let slots = skein_data::SlotMap::even(3);
+    let cache = skein_data::Database::numbered().find(|it| slots.shard_of(&it.key("page")) == 0).unwrap();
+    write(&[format!("SELECT {}", cache.number()), "FLUSHDB".to_owned()]);
     write(&[format!("SET {alone} 1")]);
     let once = block(&[dated(format!("ONCE {pair}")), format!("INCR {alone}"), format!("SET {pair} 1")]);
     write(&once);
     write(&[format!("RPUSH {list} a b")]);
 
-    eventually("the later writes", || verified().contains("that are kept: 3,"));
+    eventually("the later writes", || verified().contains("that are kept: 4,"));
     let said = verified();
     for words in ["whatever shard 2 did", "is missing: 2\n", "depend on those: 2\n", &seat, &copy] {
         assert!(said.contains(words), "{said}");
