@@ -17,6 +17,8 @@ Cause: each checkpoint writes one table for each space of each database that it 
 
 Merging alone would not do: an old folder must be opened first, and 96 sections of larger runs would pass any limit.
 
+A folder with 4,982 files from 0.4.0 opened under a limit of 4,096 with all its data, and had 309 after 8 s.
+
 A cache that closes the table which was read longest ago was not built. Every lookup would have to note its time, and hold a count on the descriptor.
 
 ## Cost

@@ -18,8 +18,12 @@ fn row(database: Database, round: usize) -> (Key, Option<Record>) {
 
 fn check(reader: &Reader, rounds: usize) {
     for (key, record) in (0..rounds).flat_map(|round| Database::all().map(move |it| row(it, round))) {
-        reader.get_if_cached(&key).unwrap().iter().for_each(|found| assert_eq!(*found, record));
-        assert_eq!(reader.get(&key).unwrap(), record);
+        reader
+            .get_if_cached(&key)
+            .expect("it can be read")
+            .iter()
+            .for_each(|found| assert_eq!(*found, record));
+        assert_eq!(reader.get(&key).expect("it can be read"), record);
     }
     assert!(reader.damage().is_empty());
 }
