@@ -49,7 +49,7 @@ The manual now keeps what a user acts on. The rules below are as binding, but fe
 
 ### Consumer groups
 
-- Idle times follow the leader's wall clock. Unlike in Redis 7.0, `XSETID` and a change to a group count for `WATCH`.
+- Idle times follow the shard's wall clocks. Unlike in Redis 7.0, `XSETID` and a change to a group count for `WATCH`.
 - `lag` leaves out entries that were trimmed unread. It is null if the groups of a trimmed stream are together over about 64 MiB from its nearer end.
 - If its group or key goes while an `XREADGROUP` blocks, it gets `NOGROUP`.
 - Names have the limit of keys. Deleting a consumer or searching with `XPENDING … IDLE` among over a million pending entries can be too expensive. So can destroying a group with over 25,000 consumers.
@@ -77,7 +77,8 @@ The manual now keeps what a user acts on. The rules below are as binding, but fe
 - A difference reads only its first input in full. Unions, intersections and differences count two operations for each key.
 - A large record counts once toward a transaction's cost, however many commands use it.
 - A hash, set or sorted set refuses a new member if others whose names hash alike fill 1 MiB of its page, or if eight have the same 32-bit hash. That takes draining millions of additions in scan order, or crafted names in a collection from before level 5.
-- `EXPIRETIME` converts a TTL back by the leader's present clock.
+- `EXPIRETIME` converts a TTL by the shard's present wall clocks. A Unix time is kept as a TTL if it was given before level 5, or is after the year 2247.
+- A shard counts on through its outage only if it has had a deadline for half a second, and one of its [five keepers](outages.md) has run on and answers within about 200 ms.
 - Expired keys are deleted in the background. If that falls behind, commands that set TTLs are slowed, as under overload.
 - After `PX 1500`, a key's `TTL` is about to change. A block that sets such TTLs on several shards and reads them back shows the later value. A script fails, and so may a block with `LMOVE`, `MSETNX` or `EXPIRE … GT`.
 - Lately deleted keys count toward the keys that a call of `SCAN` examines.

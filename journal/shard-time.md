@@ -2,7 +2,7 @@
 
 Status: current.
 
-This replaces the parts on time in [expiry](expiry.md) and [forgetting](forgetting.md).
+This replaces the parts on time in [expiry](expiry.md) and [forgetting](forgetting.md). [Outages](outages.md) have since been bridged.
 
 ## The problem
 

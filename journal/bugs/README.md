@@ -158,6 +158,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [`PUBLISH` counts no subscriber just after level 4 is activated](publish-counts-nobody-after-finalize.md)
 - [A key that is overwritten just after its end has no expiry](overwritten-key-has-no-expiry.md)
 - [The feed does not name the last fields of a hash](last-hold-ends-without-its-seat.md)
+- [A field outlives its Unix deadline after a power cut](field-outlives-its-deadline-after-a-power-cut.md)
 - [Key outlives its deadline after a power cut](key-outlives-its-deadline-after-a-power-cut.md)
 - [`EXEC` tested its condition in the database that its block had selected](exec-tested-its-condition-in-another-database.md)
 - [A preempted event loop could show a key after its end](preempted-turn-serves-at-an-old-time.md)

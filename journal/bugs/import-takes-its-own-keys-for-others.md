@@ -1,6 +1,6 @@
 # After a reboot, an import takes its own keys for somebody else's
 
-Status: open. A model testing upgrades found it, and 0.2.0 has it too.
+Status: fixed from level 5 on, as [keys keep their Unix deadlines](../outages.md). [Fields do not](field-outlives-its-deadline-after-a-power-cut.md). A model testing upgrades found it, and 0.2.0 has it too.
 
 ## How it shows
 
@@ -12,9 +12,9 @@ Nothing is lost. `--replace` finishes the import, but also overwrites keys that 
 
 A shard's time stands still while all its machines are down, so each lifetime grows by the outage. The import compares `PEXPIRETIME` with the source's deadline, and allows 2 s.
 
-## Why it is open
+## What would not have worked
 
-A key does not keep the Unix time that it was given. So one that an outage has put off by 4 s reads exactly like one that a client has put off by 4 s, which must be reported. These rules were considered, and none was built:
+A key did not keep the Unix time that it was given. So one that an outage had put off by 4 s read exactly like one that a client had put off by 4 s, which must be reported. These rules were considered, and none was built:
 
 | Rule | Flaw |
 | --- | --- |
@@ -26,4 +26,4 @@ A key does not keep the Unix time that it was given. So one that an outage has p
 
 ## Test
 
-`an_import_can_be_run_again_after_an_outage_has_lengthened_its_lifetimes` is expected to fail.
+`an_import_can_be_run_again_after_an_outage`.

@@ -1,19 +1,19 @@
 # Key outlives its deadline after a power cut
 
-Status: open. A model testing 0.4.0 as users would found it. No fix has been tried.
+Status: fixed from level 5 on, but [not for fields](field-outlives-its-deadline-after-a-power-cut.md). A model testing 0.4.0 as users would found it.
 
-After all machines of a shard reboot, it serves a key long after its EXPIREAT deadline, though every clock is right.
+## How it showed
 
-Promises: no command that starts after a key's end sees it (docs/commands.md, "Expiry"), and a restart may cost time, but never a right answer. The same page excepts reboots. The key's deadline is a Unix time, and the cluster itself says that this time has passed.
+A login got a deadline 6 s ahead, with `EXAT`. Its shard lost power for 12 s, while the other shard ran on. Afterwards `GET` returned the login, `TIME` was past the deadline, and `EXPIRETIME` named a later one that nobody had set.
 
-A login gets a deadline 6 s ahead, with EXAT. Its shard loses power for 12 s, while the other shard runs on. Afterwards GET returns the login, TIME is past the deadline, and EXPIRETIME names a later one that nobody has set. A key of the other shard with the same deadline is gone. A reboot is staged by starting the nodes without their seals, in a time namespace, so it needs `unshare` and the right to use that.
+## Cause
 
-Cause: a Unix deadline is stored in the shard's own time, which resumes from its last logged value once no replica can bridge the outage by its machine's monotonic clock (crates/server/src/time_note.rs, crates/protocol/src/time/shard_clock.rs).
+A Unix deadline was stored in the shard's own time. That resumes from its last logged value once no replica can bridge the outage by its machine's monotonic clock.
 
-Fix, untried: take the gap from other shards' clocks, or from wall clocks on which all replicas agree. Or keep the Unix time of such a deadline.
+## Fix
 
-CONTROL=1 only kills and restarts the processes, for as long.
+A key's Unix deadline is stored as one, and ends by a majority's wall clocks. Nodes of other shards count on for TTLs. [The design](../outages.md) has the options and the costs.
 
-## Test
+## Tests
 
-`testing/known-bugs/key-outlives-its-deadline-after-a-power-cut.py` is expected to fail.
+`testing/sim/tests/sim/outages.rs`, with the last five mutants of `time.toml`. `levels::passed_deadlines` in `skein-commands` tries each command that gives or carries a deadline, and `time::a_unix_deadline_passes_in_a_power_cut` runs real processes.

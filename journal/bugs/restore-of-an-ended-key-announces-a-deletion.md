@@ -1,9 +1,23 @@
-# `RESTORE` with a passed deadline announces a deletion
+# `RESTORE` with a passed deadline announced a deletion
 
-Status: open. A model testing keyspace events found it. 0.4.0 has it too, and Valkey does not.
+Status: fixed from level 5 on. A model testing keyspace events found it. 0.4.0 has it too, and Valkey does not.
 
-`RESTORE key 1 payload ABSTTL` of a missing key sends subscribers a `del`. It is a write and then an expiry, which deletes what was written, so by the code it also fails the key's watches.
+## How it showed
 
-No fix was tried. [`SET`'s](set-with-a-passed-deadline-failed-a-watch.md) does not carry over, since that is one step.
+`RESTORE key 1 payload ABSTTL` of a missing key sent subscribers a `del`, and failed the key's watches.
 
-`testing/known-bugs/restore-of-an-ended-key-announces-a-deletion.py` is expected to fail.
+## Cause
+
+It was a write and then an expiry, which deleted what was written. Only the shard knows whether the time has passed.
+
+## Fix
+
+It first sets the key to an empty string with that deadline, which [leaves a missing key untouched](set-with-a-passed-deadline-failed-a-watch.md) if the time has passed. It writes the value only if the key then exists.
+
+## Test
+
+`levels::passed_deadlines::nor_does_a_restore_with_such_a_deadline` in `skein-commands`.
+
+## Cost
+
+Such a `RESTORE` now depends on the shard's time, and so takes the message delays of a write to a key with a TTL.

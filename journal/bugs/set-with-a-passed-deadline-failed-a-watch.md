@@ -16,7 +16,7 @@ Guards read those records, so replicas must agree on them, and the stored operat
 
 The client's node cannot simply send a `DEL`, for only the shard's clock says whether the deadline has passed.
 
-`RESTORE … ABSTTL` is still a write followed by an expiry, and so counts for `WATCH` as those two commands would in a block.
+[`RESTORE … ABSTTL`](restore-of-an-ended-key-announces-a-deletion.md) had the same fault.
 
 ## Test
 

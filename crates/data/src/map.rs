@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 
-use crate::{Collection, Due, Export, Exported, Key, Record, Space, View, Walk, WalkResult, Write};
+use crate::{
+    Collection, Due, Export, Exported, Key, Record, ShardTime, Space, View, Walk, WalkResult, Write,
+};
 
 /// A shard's records, or a whole database's.
 pub type Records = BTreeMap<Key, Record>;
@@ -24,9 +26,9 @@ pub trait MapStore {
     /// Drops the entries of the expiry index whose keys no longer have those deadlines.
     fn drop_stale_deadlines(&mut self);
     /// The expiry index, up to a time.
-    fn due(&self, now_ms: u64) -> Vec<Due>;
+    fn due(&self, time: ShardTime) -> Vec<Due>;
     /// A leg that goes as far as the cursor `end`.
-    fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> WalkResult;
+    fn walk(&self, walk: &Walk, end: u64, time: ShardTime) -> WalkResult;
     /// The next rows of some slots.
     fn export(&self, export: &Export) -> Exported;
 }
@@ -53,7 +55,7 @@ impl MapStore for Records {
     }
 
     fn drop_stale_deadlines(&mut self) {
-        for due in self.due(u64::MAX) {
+        for due in self.due(ShardTime::at(u64::MAX)) {
             let deadline_ms = Self::get(self, &due.key).and_then(|record| record.deadline_ms);
             if deadline_ms != Some(due.deadline_ms) {
                 self.remove(&due.entry());
@@ -61,10 +63,12 @@ impl MapStore for Records {
         }
     }
 
-    fn due(&self, now_ms: u64) -> Vec<Due> {
+    fn due(&self, time: ShardTime) -> Vec<Due> {
         let entries = self.keys().filter(|key| key.space == Space::Deadline);
         let mut due = Vec::from_iter(
-            entries.map(|key| Due::of_entry(key.database, &key.name)).filter(|due| due.deadline_ms <= now_ms),
+            entries
+                .map(|key| Due::of_entry(key.database, &key.name))
+                .filter(|due| time.has_passed(due.deadline_ms)),
         );
         due.sort_unstable();
         due
@@ -87,18 +91,18 @@ impl MapStore for Records {
         exported
     }
 
-    fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> WalkResult {
+    fn walk(&self, walk: &Walk, end: u64, time: ShardTime) -> WalkResult {
         let is_met = |(key, _): &(&Key, &Record)| {
             key.section() == Space::Data.of(walk.database)
                 && (walk.cursor..end).contains(&key.database.cursor_of(&key.name))
         };
         let mut walked = WalkResult { next: end, source: walk.source, ..WalkResult::default() };
         for (key, record) in self.iter().filter(is_met) {
-            if record.end_ms().is_some_and(|end_ms| end_ms <= now_ms) {
+            if record.end_ms(time).is_some_and(|end_ms| end_ms <= time.now_ms) {
                 walked.due.push(key.name.clone());
             } else {
                 walked.count += 1;
-                let deadline_ms = walk.names_wanted.and(record.end_ms());
+                let deadline_ms = walk.names_wanted.and(record.end_ms(time));
                 walked.deadlines_ms.extend(deadline_ms.map(|at_ms| (walked.keys.len(), at_ms)));
                 walked.keys.extend(walk.names_wanted.map(|_| (key.name.clone(), record.value.kind())));
             }

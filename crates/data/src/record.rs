@@ -65,7 +65,7 @@ pub struct Record {
     pub value: Value,
     /// The version that `WATCH` sees.
     pub version: Version,
-    /// The shard's time at which the key, or [some of its fields](TimedHash), are due to be expired. For a token, its date:
+    /// The [stored deadline](ShardTime::of_stored) at which the key, or [some of its fields](TimedHash), are due to be expired. For a token, its date:
     /// once a [`TokenWindow`](crate::TokenWindow) has left this behind, the store may drop it. For a deletion record, its
     /// [period](crate::TokenWindow::period).
     pub deadline_ms: Option<u64>,

@@ -181,7 +181,7 @@ impl Disk {
                 self.fetch_snapshot(snapshot::Request { from, origin, beyond, goal, tail, is_complete });
             }
             Effect::Spool(job) => self.spooler.give(job, &self.store, &self.dir),
-            Effect::FindDue { after, now_ms, most } => self.find_due(Scan::FindDue { after, now_ms, most }),
+            Effect::FindDue { after, time, most } => self.find_due(Scan::FindDue { after, time, most }),
             Effect::Fetch(fetch) => self.fetches.send(*fetch).expect("the fetchers outlive the event loop"),
             Effect::Walk(leg) => drop(self.scans.try_send(Scan::Walk(leg))),
             Effect::Export(number, export) => drop(self.scans.try_send(Scan::Export(number, export))),

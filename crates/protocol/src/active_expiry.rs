@@ -66,6 +66,9 @@ impl ActiveExpiry {
             return self.found.clear();
         };
         scheduler.set_has_deadlines(self.has_deadlines);
+        if self.has_deadlines {
+            crate::group::outages::leave_time(cx);
+        }
         let debt = &mut scheduler.throttle.expiry_debt;
         debt.pay(delegate.take_reaped());
         debt.set_behind(self.is_behind);
@@ -83,8 +86,8 @@ impl ActiveExpiry {
         if wants_more && self.searching.is_none() {
             let haste = if cx.subscribers.wants_key_events() { HASTE_FOR_EVENTS } else { 1 };
             (self.searching, self.search_us) = (Some(most), cx.now_us + cx.timing.active_expiry_us / haste);
-            let (now_ms, after) = (scheduler.time_ms(cx), self.last.clone());
-            cx.emit(Effect::FindDue { after, now_ms, most });
+            let (time, after) = (scheduler.time(cx), self.last.clone());
+            cx.emit(Effect::FindDue { after, time, most });
         }
     }
 }

@@ -8,6 +8,7 @@ use skein_data::{Map, Roster, ShardId, SlotMap, SlotRange};
 use crate::effect_queue::EffectQueue;
 use crate::outbox::Outbox;
 use crate::time::ProcessStalls;
+use crate::time::bridge::Bridge;
 use crate::time::clock_skew::PeerClocks;
 use crate::time::distances::Distances;
 use crate::time::long_links::LongLinks;
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     pub wall_us: u64,
     pub shard_clock: ShardClock,
     pub peer_clocks: PeerClocks,
+    pub bridge: Bridge,
     /// For how long each replica of the shard last said that it keeps tokens.
     pub peers_keep_tokens_ms: [u64; crate::MAX_REPLICAS],
     /// The monotonic time of the last ping. Unlike `now_us` it counts a pause, during which the answer gets old.
@@ -95,6 +97,7 @@ impl Context {
             wall_us: now.wall_us,
             shard_clock: ShardClock::default(),
             peer_clocks: PeerClocks::default(),
+            bridge: Bridge::default(),
             ping_monotonic_us: 0,
             stalls: ProcessStalls::default(),
             header,
@@ -237,6 +240,10 @@ impl Context {
         }
         let is_awaited = self.measurements.on_pong([from, self.me], sent_us, self.now_us, &self.settings);
         self.timing = self.measurements.timing(&self.settings.timing);
+        if from.shard == self.me.shard && from != self.me {
+            let delay_us = self.measurements.least_delay_us(from, &self.settings);
+            self.peer_clocks.note_reached(from.replica, wall_us.saturating_add(delay_us), self.clocks());
+        }
         if is_awaited && from.shard == self.me.shard {
             let (now, shard) = (self.clocks(), (self.me.replica, self.settings.majority()));
             self.peer_clocks.record(from.replica, wall_us, self.ping_monotonic_us, now, shard);

@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use skein_data::{
-    Answer, Control, Due, Export, Key, Publication, ShardId, Timestamp, Transaction, WaiterId, Walk,
+    Answer, Control, Due, Export, Key, Publication, ShardId, ShardTime, Timestamp, Transaction, WaiterId,
+    Walk,
 };
 
 use crate::{
@@ -75,8 +76,8 @@ pub enum Effect {
     FindDue {
         /// The last entry of the search that this one continues. It may leave out a few with the same deadline.
         after: Option<Due>,
-        /// The latest deadline of interest.
-        now_ms: u64,
+        /// Only deadlines that have passed at this time are of interest.
+        time: ShardTime,
         /// The most entries to return.
         most: usize,
     },
@@ -136,8 +137,8 @@ pub struct ScanChunk {
     pub ahead: Vec<skein_data::SlotRange>,
     /// No further range is begun once so many keys have been found.
     pub enough_keys: u64,
-    /// Keys whose deadlines are not after this are reported as due.
-    pub now_ms: u64,
+    /// Keys whose deadlines have passed at this time are reported as due.
+    pub time: ShardTime,
     /// The snapshot to read instead of the store, and a time. Keys whose deadlines are not after that are left out.
     pub snapshot: Option<(TxnId, u64)>,
 }

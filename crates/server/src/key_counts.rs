@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use skein_commands::KeyCount;
-use skein_data::{Database, ShardId};
+use skein_data::{Database, ShardId, ShardTime};
 use skein_protocol::{NodeId, Role};
 use skein_storage::Reader;
 use skein_trust::Stream;
@@ -136,11 +136,12 @@ impl KeyCounts {
             let map = map.ok_or_else(|| io::Error::other("it is recovering"))?;
             (Vec::from_iter(map.slots(self.connector.membership.me.shard)), stats.time_ms)
         };
+        let time = ShardTime { now_ms, offset_ms: now_ms as i64 - (crate::clock::unix_us() / 1_000) as i64 };
         let (store, began, (result, counted)) =
             (self.store.clone(), Instant::now(), tokio::sync::oneshot::channel());
         std::thread::Builder::new()
             .name("key-count".into())
-            .spawn(move || _ = result.send(count_all(&store, &slots, now_ms)))?;
+            .spawn(move || _ = result.send(count_all(&store, &slots, time)))?;
         let count = counted.await.map_err(io::Error::other)?.map_err(io::Error::other)?;
         *own = Some((count.clone(), Instant::now() + REUSE_FACTOR * began.elapsed().min(TIMEOUT)));
         Ok(count)
@@ -150,12 +151,12 @@ impl KeyCounts {
 fn count_all(
     store: &Reader,
     slots: &[RangeInclusive<u16>],
-    now_ms: u64,
+    time: ShardTime,
 ) -> Result<Counts, skein_storage::Error> {
-    let mut counts = vec![(Database::ZERO, count(store, Database::ZERO, slots, now_ms)?)];
+    let mut counts = vec![(Database::ZERO, count(store, Database::ZERO, slots, time)?)];
     for (database, slot) in store.used_databases().iter().filter_map(|it| Some((it, it.slot()?))) {
         if slots.iter().any(|run| run.contains(&slot)) {
-            counts.push((database, count(store, database, &[slot..=slot], now_ms)?));
+            counts.push((database, count(store, database, &[slot..=slot], time)?));
         }
     }
     Ok(counts)
@@ -165,7 +166,7 @@ fn count(
     store: &Reader,
     database: Database,
     slots: &[RangeInclusive<u16>],
-    now_ms: u64,
+    time: ShardTime,
 ) -> Result<KeyCount, skein_storage::Error> {
     let chunks = slots.iter().flat_map(|run| {
         run.clone().step_by(CHUNK_SLOTS.into()).map(|first| first..(first + CHUNK_SLOTS).min(run.end() + 1))
@@ -173,10 +174,10 @@ fn count(
     let (snapshot, mut sum, mut covered, mut began) = (store.key_snapshot(database), [0u128; 3], 0, None);
     for chunk in chunks {
         covered += chunk.len();
-        snapshot.each_deadline(chunk, |deadline_ms| match deadline_ms {
+        snapshot.each_deadline(chunk, time, |deadline_ms| match deadline_ms {
             None => sum[0] += 1,
-            Some(at_ms) if at_ms > now_ms => {
-                sum = [sum[0] + 1, sum[1] + 1, sum[2] + u128::from(at_ms - now_ms)]
+            Some(at_ms) if at_ms > time.now_ms => {
+                sum = [sum[0] + 1, sum[1] + 1, sum[2] + u128::from(at_ms - time.now_ms)]
             }
             Some(_) => {}
         })?;

@@ -145,7 +145,7 @@ fn shard_ms(change: &Change) -> i64 {
 /// A token's date is no shard's time, and stays.
 pub(super) fn shift_deadline(key: &Key, record: &mut Record, by_ms: i64) {
     if key.space == Space::Data {
-        record.deadline_ms = record.deadline_ms.map(|ms| ms.saturating_add_signed(by_ms));
+        record.deadline_ms = record.deadline_ms.map(|ms| skein_data::shifted_deadline_ms(ms, by_ms));
     }
 }
 

@@ -81,6 +81,27 @@ fn a_lifetime_runs_on_while_every_replica_is_down() {
     hold.check(&cluster, Duration::ZERO);
 }
 
+/// Kills these nodes for a while. Without its note none can tell for how long, as after a reboot.
+fn cut_power(cluster: &Cluster, ids: &[&str]) {
+    ids.iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    ids.iter().for_each(|id| _ = std::fs::remove_file(cluster.local.data_dir(id).join("time.note")));
+    sleep(IDLE);
+    cluster.local.start().unwrap();
+}
+
+#[test]
+fn a_unix_deadline_passes_in_a_power_cut() {
+    let cluster = Cluster::start(1);
+    let (soon_ms, late_ms) = (unix_ms() + 4_000, unix_ms() + LIFETIME_MS);
+    for (key, at_ms) in [("login", soon_ms), ("listed", soon_ms), ("pass", late_ms)] {
+        assert_eq!(cluster.ask("s0a", &[format!("SET {key} ann PXAT {at_ms}")]), ok());
+    }
+    cut_power(&cluster, &cluster.ids());
+    assert_eq!(cluster.ask("s0b", &["EXISTS login"]), Reply::Integer(0));
+    assert_eq!(cluster.ask("s0b", &["DBSIZE"]), Reply::Integer(1));
+    assert_eq!(cluster.ask("s0b", &["PEXPIRETIME pass"]), Reply::Integer(late_ms as i64));
+}
+
 #[test]
 fn a_key_that_a_walk_has_left_out_stays_gone_after_a_crash() {
     let cluster = Cluster::start(1);

@@ -95,11 +95,16 @@ fn copy_value(
     }
     // Each shard has its own time, so what carries over is the time that was left when the source was read.
     let left = data.read(source, ExpiryOp::Left)?;
+    // A Unix time is the same everywhere. Nobody has stored one before every node could read that.
+    let until = data.recorder.unix_deadline_ms(&data.database.key(source)).map(Deadline::Until);
     let value = read_value(data, value_type, source, ExpiryOp::Left)?;
     let data = &mut data.to(database);
     write_value(data, destination, value, Deadline::In)?;
     if let Output::Integer(left_ms @ 0..) = left {
-        data.write(destination, ExpiryOp::Limit(Deadline::In(left_ms as u64), ExpireIf::default()))?;
+        data.write(
+            destination,
+            ExpiryOp::Limit(until.unwrap_or(Deadline::In(left_ms as u64)), ExpireIf::default()),
+        )?;
     }
     Ok(true)
 }

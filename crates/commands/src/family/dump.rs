@@ -1,6 +1,6 @@
 //! `DUMP` and `RESTORE`, with the payloads of Redis and Valkey.
 
-use skein_data::{Deadline, ExpireIf, ExpiryOp, Op, Output};
+use skein_data::{Blob, Deadline, ExpireIf, ExpiryOp, Op, Output};
 use skein_rdb::Unsupported;
 use skein_rdb::payload::{self, PayloadError};
 
@@ -35,6 +35,14 @@ pub fn restore(args: Args<'_>) -> Parsed<'_> {
         // The charges send a large payload to a background thread, and end a script that keeps trying bad ones.
         let value =
             payload::decode(args[2], |bytes| data.charge(work_bytes(bytes)).is_ok()).map_err(reply_to)?;
+        let deadline = deadline.map(|deadline| deadline.of_key(data.level));
+        // Only the shard knows whether that time has passed. If so, this leaves a missing key untouched, and deletes any other.
+        if let Some(Deadline::Until(_)) = deadline {
+            data.write(key, ExpiryOp::Set { value: Blob::default(), condition: None, deadline })?;
+            if data.read(key, Op::Exists)? == Output::flag(false) {
+                return Ok(Output::Nil);
+            }
+        }
         write_value(data, key, value, Deadline::At)?;
         if let Some(deadline) = deadline {
             data.write(key, ExpiryOp::Limit(deadline, ExpireIf::default()))?;

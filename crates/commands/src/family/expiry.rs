@@ -67,7 +67,7 @@ fn set_expiry(plan: &mut Plan, args: Args, format: ExpiryFormat, command: &'stat
         return Err(Error::Invalid("GT and LT options at the same time are not compatible"));
     }
     let only = ExpireIf { having: (nx || xx).then_some(xx), later: (gt || lt).then_some(gt) };
-    plan.push(args[0], ExpiryOp::Limit(format.read(args[1], command)?, only).into())?;
+    plan.push(args[0], ExpiryOp::Limit(format.read(args[1], command)?.of_key(plan.level), only).into())?;
     Ok(Shape::First)
 }
 

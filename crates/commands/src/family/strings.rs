@@ -1,6 +1,6 @@
 //! Strings and counters.
 
-use skein_data::{Condition, Deadline, ExpiryOp, Level, Op, Output, StringOp};
+use skein_data::{Condition, ExpiryOp, Op, Output, StringOp};
 
 use super::expiry::ExpiryFormat;
 use super::keys::each;
@@ -32,10 +32,7 @@ pub fn strlen(plan: &mut Plan, args: Args) -> Planned {
 pub fn set(plan: &mut Plan, args: Args) -> Planned {
     let SetOptions { condition, get, expiry, keeps_deadline } = SetOptions::parse(&args[2..])?;
     let deadline = expiry.map(|(format, time)| format.read_positive(time, "set")).transpose()?;
-    let deadline = match deadline {
-        Some(Deadline::At(unix_ms)) if plan.level >= Level::FIXES => Some(Deadline::Until(unix_ms)),
-        other => other,
-    };
+    let deadline = deadline.map(|deadline| deadline.of_key(plan.level));
     if get {
         plan.push(args[0], Op::Get)?;
     }
@@ -114,7 +111,7 @@ pub fn getex(plan: &mut Plan, args: Args) -> Planned {
         [option] if is(option, "PERSIST") => Some(ExpiryOp::Persist),
         [option, time] => {
             let deadline = ExpiryFormat::named(option).ok_or(Error::Syntax)?.read_positive(time, "getex")?;
-            Some(ExpiryOp::Limit(deadline, Default::default()))
+            Some(ExpiryOp::Limit(deadline.of_key(plan.level), Default::default()))
         }
         _ => return Err(Error::Syntax),
     };

@@ -85,7 +85,7 @@ pub(crate) fn overwriting<T>(
         let old = executor.view.try_get(key);
         executor.is_exhausted |= old.is_none();
         executor.charge(Cost::of(key, old.iter().flatten().next()).bytes)?;
-        ended = old.flatten().map_or(ended, |old| Expired::of_whole(&old, executor.time.now_ms));
+        ended = old.flatten().map_or(ended, |old| Expired::of_whole(&old, executor.time));
     }
     let done = run(executor)?;
     Ok((if executor.written.get(key).is_some() { ended } else { Expired::Nothing }, done))

@@ -13,8 +13,9 @@ use std::sync::Arc;
 use super::hash::{HashOp, TIME_BYTES};
 use super::open::{ArrayBuilder, OpenCollection, Result};
 use super::sample::Sample;
-use crate::executor::{END_OF_TIME_MS, Executor};
+use crate::executor::Executor;
 use crate::layout::{HashTimes, Scale, TimedHash};
+use crate::time::END_OF_TIME_MS;
 use crate::{
     Blob, Collection, Deadline, Due, ExpiryOp, Key, Output, Record, StepError, Value, ValueType, Version,
 };
@@ -72,7 +73,8 @@ pub(super) fn on_hash<'a, T>(
     old: Option<&Record>,
     work: impl FnOnce(&mut OpenHash<'_, 'a>) -> Result<T>,
 ) -> Result<T> {
-    let (old_ms, own_ms) = (old.and_then(|old| old.deadline_ms), old.and_then(Record::own_deadline_ms));
+    let (old_ms, own_ms) =
+        (old.and_then(|old| old.deadline_ms), old.and_then(Record::stored_own_deadline_ms));
     let (header, scale) = match old.map(|old| &old.value) {
         Some(Value::TimedHash(hash)) => (hash.collection.clone(), hash.scale(old_ms)),
         Some(Value::Collection(header)) if header.value_type == ValueType::Hash => {
@@ -139,7 +141,7 @@ impl Executor<'_> {
         self.written.insert(key, new);
         // If more are due at the same time, the entry that has just been removed is needed again.
         self.reschedule(key, None, new_ms);
-        Ok((names, new_ms.is_some_and(|new_ms| new_ms <= self.time.now_ms)))
+        Ok((names, new_ms.is_some_and(|new_ms| self.time.has_passed(new_ms))))
     }
 }
 
@@ -484,7 +486,7 @@ impl OpenHash<'_, '_> {
         }
         let last = (timed == self.hash.len()).then(|| self.time_at(timed - 1)).transpose()?;
         let times = HashTimes {
-            own: own_ms.map(|ms| self.scale.to_hash(ms)),
+            own: own_ms.map(|ms| self.scale.to_hash(self.hash.executor.time.of_stored(ms))),
             fields_due: self.time_at(0)?,
             fields_end: last,
         };

@@ -305,7 +305,7 @@ impl<'a> PlainPart<'a> {
         for &(key, ref op) in steps {
             let state = &mut states[key as usize];
             let is_due = |old: Option<&Record>| {
-                old.and_then(|it| it.deadline_ms).is_some_and(|ms| ms <= window.now_ms)
+                old.and_then(|it| it.deadline_ms).is_some_and(|ms| window.time().has_passed(ms))
             };
             let record = match *op {
                 PlainOp::Require(ref condition) => {

@@ -1,6 +1,5 @@
 //! Controls as transactions: what they output and write.
 
-use crate::executor::END_OF_TIME_MS;
 use crate::{
     Control, ControlOp, Due, Key, Op, Output, Part, Rows, Space, Step, Timestamp, TokenWindow, Transaction,
     Write,
@@ -45,7 +44,7 @@ impl Control {
                 Space::Token => *date = window.token_clock_ms.max(*date),
                 Space::Deletion => *date = window.period,
                 _ => {
-                    *date = date.saturating_add_signed(shift_ms).min(END_OF_TIME_MS);
+                    *date = crate::shifted_deadline_ms(*date, shift_ms);
                     let entry = Due { deadline_ms: *date, key: key.clone() }.entry();
                     entries.push((entry, Some(Due::entry_record())));
                 }

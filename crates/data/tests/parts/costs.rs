@@ -173,7 +173,7 @@ fn expiring_more_than_the_limit_allows_still_makes_progress() {
     let mut database = Database::with_large_keys(100, &set.into());
     database.window.now_ms += 1;
     for _ in 0..7 {
-        database.run_on(1, Due::expire(database.records.due(database.window.now_ms)));
+        database.run_on(1, Due::expire(database.records.due(database.window.time())));
     }
     assert!(database.records.keys().all(|key| key.space == Space::Deletion));
 }
@@ -203,7 +203,7 @@ fn a_replay_keeps_to_the_vote_whatever_the_part_costs_now() {
         (deletes(20), window),
         (deletes(40), window),
         (deletes(40), later),
-        (Due::expire(records.due(1)), later),
+        (Due::expire(records.due(skein_data::ShardTime::at(1))), later),
     ];
     for ((transaction, window), limit_bytes) in
         parts.into_iter().zip([1, 4, 1, 1].map(|n| n * MAX_COST_BYTES / 2))

@@ -103,7 +103,7 @@ proptest! {
             let first_ms = fields.values().flatten().copied().chain(own_ms).min();
             prop_assert_eq!(database.index(), Vec::from_iter(first_ms));
             let last_ms = fields.values().map(|ms| ms.unwrap_or(u64::MAX)).max().filter(|&ms| ms < u64::MAX);
-            let end_ms = database.records.get(&Key::data("a")).and_then(|record| record.end_ms());
+            let end_ms = database.records.get(&Key::data("a")).and_then(|record| record.end_ms(Default::default()));
             prop_assert_eq!(end_ms, last_ms.into_iter().chain(own_ms).min());
         }
     }

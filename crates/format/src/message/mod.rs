@@ -24,7 +24,7 @@ pub use self::group::{
 pub use self::notice::{Contention, Notice};
 pub use self::parcel::{Carriers, Parcel, Trip};
 pub use self::request::{Horizon, Request, TurnStep, Wait, Watermark};
-pub use self::routing::{Complaint, LeaderMap, Routing};
+pub use self::routing::{Bridging, Complaint, LeaderMap, Routing};
 use crate::{Epochs, Origin, TimeReading, TxnId};
 
 /// Nodes with different versions of this do not connect. Additions take a new [level](skein_data::Level) instead.
@@ -145,6 +145,7 @@ impl Message {
             | Self::Health(Health::PassedOn(..)) => "complaint",
             Self::Request(Request::Await(_)) | Self::Notice(Notice::Ready(_)) => "wait",
             Self::Routing(Routing::Gossip(_)) => "gossip",
+            Self::Routing(Routing::Bridging(_)) => "time",
             Self::Routing(_) | Self::Health(Health::StandBy(_)) | Self::Notice(Notice::NoMajority) => {
                 "directory"
             }

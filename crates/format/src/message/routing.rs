@@ -38,6 +38,19 @@ pub enum Routing {
     Roster(Arc<MapChanges>),
     /// The sender has led under this ballot, and has just given way to this replica, which takes requests from now on.
     HandedOver(Ballot, u8),
+    /// About a shard's time, which nodes of other shards count on through its outages. Since level 5.
+    Bridging(Bridging),
+}
+
+/// Between a shard and the keepers of its time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Bridging {
+    /// From its leader: the time, in the history with this origin.
+    Keep(OriginTag, TimeReading),
+    /// From a candidate: asks for [`Self::Kept`].
+    Ask,
+    /// The last that the keeper was given, counted on until now.
+    Kept(Option<(OriginTag, TimeReading)>),
 }
 
 /// A report from a node that can reach a follower of this shard, but not its leader.

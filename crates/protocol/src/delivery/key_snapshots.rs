@@ -17,7 +17,7 @@
 
 use std::collections::BTreeMap;
 
-use skein_data::Ownership;
+use skein_data::{Ownership, ShardTime};
 
 use super::{Open, OpenTxns, Queues};
 use crate::context::Context;
@@ -38,7 +38,7 @@ pub(super) struct KeySnapshot {
     /// `None` until its transaction is delivered.
     pub taken: Option<Taken>,
     /// The shard's time when it granted the lock.
-    locked_ms: Option<u64>,
+    locked: Option<ShardTime>,
     /// The latest that the shard's time can have been when the last shard granted it. `None` until this leader has dated it.
     latest_ms: Option<u64>,
 }
@@ -48,7 +48,7 @@ pub(super) struct Taken {
     /// The block of the delivery.
     pub index: Index,
     /// A key that was due by this time is left out.
-    pub earliest_ms: u64,
+    pub earliest: ShardTime,
     /// A key that is alive at this time is listed.
     pub latest_ms: u64,
     /// It has only the slots that were served then. A flip is ordered before or after the transaction on both its shards.
@@ -65,27 +65,27 @@ impl KeySnapshots {
     }
 
     pub(super) fn on_proposed(&mut self, id: TxnId, cx: &mut Context) {
-        self.0
-            .insert(id, KeySnapshot { renewed_us: cx.now_us, taken: None, locked_ms: None, latest_ms: None });
+        self.0.insert(id, KeySnapshot { renewed_us: cx.now_us, taken: None, locked: None, latest_ms: None });
         self.tell_host(cx);
     }
 
-    pub(super) fn on_locked(&mut self, id: TxnId, now_ms: u64) {
-        self.0.entry(id).and_modify(|snapshot| snapshot.locked_ms = Some(now_ms));
+    pub(super) fn on_locked(&mut self, id: TxnId, time: ShardTime) {
+        self.0.entry(id).and_modify(|snapshot| snapshot.locked = Some(time));
     }
 
     pub(super) fn on_dated(&mut self, id: TxnId, date_ms: u64, is_alone: bool) {
         if let Some(snapshot) = self.0.get_mut(&id) {
-            snapshot.latest_ms = if is_alone { snapshot.locked_ms } else { Some(date_ms) };
+            snapshot.latest_ms =
+                if is_alone { snapshot.locked.map(|time| time.now_ms) } else { Some(date_ms) };
         }
     }
 
     /// Notes that the transaction `id` is delivered in the block `index`.
     pub(super) fn on_delivered(&mut self, id: TxnId, index: Index, ownership: &Ownership) {
         if let Some(snapshot) = self.0.get_mut(&id)
-            && let (Some(earliest_ms), Some(latest_ms)) = (snapshot.locked_ms, snapshot.latest_ms)
+            && let (Some(earliest), Some(latest_ms)) = (snapshot.locked, snapshot.latest_ms)
         {
-            snapshot.taken = Some(Taken { index, earliest_ms, latest_ms, ownership: ownership.clone() });
+            snapshot.taken = Some(Taken { index, earliest, latest_ms, ownership: ownership.clone() });
         }
     }
 

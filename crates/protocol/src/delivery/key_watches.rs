@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 
 use skein_data::script::Listing;
 use skein_data::{
-    Acl, Blob, Database, Glob, Key, Ownership, Part, Space, Step, Timestamp, WalkResult, Write,
+    Acl, Blob, Database, Glob, Key, Ownership, Part, ShardTime, Space, Step, Timestamp, WalkResult, Write,
 };
 
 use super::{Conflicts, LockId, Open, OpenTxns, Scheduler};
@@ -100,12 +100,12 @@ impl KeyWatches {
     }
 
     #[inline]
-    pub fn on_written(&mut self, writes: &[Write], clock: u64, cx: &mut Context) {
+    pub fn on_written(&mut self, writes: &[Write], time: ShardTime, clock: u64, cx: &mut Context) {
         for (key, record) in writes {
             if self.all.is_empty() {
                 return;
             } else if key.space == Space::Data {
-                let end_ms = record.as_ref().map_or(Some(0), |record| record.end_ms());
+                let end_ms = record.as_ref().map_or(Some(0), |record| record.end_ms(time));
                 self.on_seen(key, (record.is_some(), end_ms), clock, cx);
             } else if key.space == Space::All {
                 self.unnoted_ms = Some(0);

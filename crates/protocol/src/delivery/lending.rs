@@ -215,7 +215,8 @@ impl<'a> Lender<'a> {
         let (mut first_deadline_ms, mut bytes) = (u64::MAX, 0);
         for lent in loan.keys.iter_mut().filter(|lent| lent.usage == Usage::Reads) {
             let deadline_ms = view.get_if_cached(&lent.key)?.and_then(|record| record.deadline_ms);
-            first_deadline_ms = first_deadline_ms.min(deadline_ms.unwrap_or(u64::MAX));
+            first_deadline_ms =
+                first_deadline_ms.min(open.proposed.window.time().of_stored(deadline_ms.unwrap_or(u64::MAX)));
             if lent.after.is_none() {
                 lent.records = open.part.records_at(&lent.key, open.proposed.window.time(), budget, &view)?;
                 lent.records.iter_mut().flat_map(|(_, record)| record).for_each(|it| it.deadline_ms = None);

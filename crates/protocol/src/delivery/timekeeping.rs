@@ -18,7 +18,7 @@
 
 use std::collections::VecDeque;
 
-use skein_data::TokenWindow;
+use skein_data::{Level, ShardTime, TokenWindow};
 use skein_format::TokenHistory;
 
 use crate::Index;
@@ -28,7 +28,7 @@ use crate::context::Context;
 /// It is far more than a wrong time zone or date makes.
 const MAX_SENT_AHEAD_MS: u64 = 7 * 24 * 3_600_000;
 
-/// The leader's offset from Unix time changes only by this much or more, so that equal Unix times give equal deadlines.
+/// The offset from Unix time changes only by this much or more, so that what is left of a lifetime does not jitter.
 const OFFSET_STEP_US: u64 = 2_000;
 
 /// A period ends after the shard's time has passed a multiple of this.
@@ -65,7 +65,7 @@ impl TokenDate {
 
 impl Timekeeper {
     pub fn new(logged: TokenWindow, history: TokenHistory) -> Self {
-        let window = TokenWindow { is_sent_in_future: false, offset_ms: 0, ..logged };
+        let window = TokenWindow { is_sent_in_future: false, ..logged };
         Self {
             window,
             history,
@@ -73,6 +73,11 @@ impl Timekeeper {
             period_end_ms: end_of_period(logged.now_ms),
             inherited_floor_ms: 0,
         }
+    }
+
+    /// The time of the last window.
+    pub fn last_time(&self) -> ShardTime {
+        self.window.time()
     }
 
     pub fn raise_floor(&mut self, floor_ms: u64) {
@@ -84,9 +89,8 @@ impl Timekeeper {
         let Self { window, history, uncommitted, .. } = self;
         let (keep_ms, wall_ms) = (cx.keep_tokens_ms(), cx.wall_us / 1_000);
         window.now_ms = window.now_ms.max(time_us(cx) / 1_000);
-        let offset_us = time_us(cx) as i64 - cx.wall_us as i64;
-        if offset_us.abs_diff(window.offset_ms * 1_000) >= OFFSET_STEP_US {
-            window.offset_ms = (offset_us + 500).div_euclid(1_000);
+        if (time_us(cx) as i64 - cx.wall_us as i64).abs_diff(window.offset_ms * 1_000) >= OFFSET_STEP_US {
+            window.offset_ms = next_offset_ms(window.offset_ms, cx);
         }
         window.token_clock_ms += u64::from(history.is_due(window.now_ms, keep_ms));
         let wall_floor_ms = wall_ms.saturating_sub(keep_ms);
@@ -130,6 +134,20 @@ impl Timekeeper {
 
     pub fn on_committed(&mut self, commit: Index) {
         while self.uncommitted.pop_front_if(|(index, _)| *index <= commit).is_some() {}
+    }
+}
+
+/// Unix deadlines end by the offset. So it stays as it is, also through a change of leader, until a majority's wall clocks have left it.
+#[cold]
+fn next_offset_ms(offset_ms: i64, cx: &Context) -> i64 {
+    let unix_us = time_us(cx).saturating_add_signed(-offset_ms * 1_000);
+    let agreed_us = match cx.settings.level >= Level::FIXES {
+        true => cx.peer_clocks.agreed_us(unix_us, cx.clocks(), (cx.me.replica, cx.settings.majority())),
+        false => cx.wall_us,
+    };
+    match agreed_us.abs_diff(unix_us) {
+        ..OFFSET_STEP_US => offset_ms,
+        _ => (time_us(cx) as i64 - agreed_us as i64 + 500).div_euclid(1_000),
     }
 }
 

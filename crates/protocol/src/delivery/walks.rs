@@ -127,7 +127,7 @@ impl Walks {
                     let is_applied = undelivered.is_empty()
                         && *index.get_or_insert_with(|| queues.overlay.last_written()) <= applied;
                     (is_applied && *read_round <= confirmed)
-                        .then(|| (timekeeper.window(cx).now_ms, None, &slots.ownership))
+                        .then(|| (timekeeper.window(cx).time(), None, &slots.ownership))
                 }
                 Awaited::Snapshot(taker) => {
                     let Some(snapshot) = snapshots.get(*taker) else {
@@ -139,12 +139,16 @@ impl Walks {
                         return false;
                     };
                     let taken = snapshot.taken.as_ref().filter(|taken| taken.index <= applied);
-                    taken.map(|Taken { earliest_ms, latest_ms, ownership, .. }| {
-                        (*latest_ms, Some((*taker, *earliest_ms)), ownership)
+                    taken.map(|Taken { earliest, latest_ms, ownership, .. }| {
+                        (
+                            skein_data::ShardTime { now_ms: *latest_ms, ..*earliest },
+                            Some((*taker, earliest.now_ms)),
+                            ownership,
+                        )
                     })
                 }
             };
-            if let Some((now_ms, snapshot, ownership)) = ready {
+            if let Some((time, snapshot, ownership)) = ready {
                 let served = ownership.served_from(walk.slot()).filter(|_| !slots.lacks_moves);
                 let Some(SlotRange { last, epoch, .. }) = served else {
                     cx.send(id.delegate, moved(*id, [walk.slot()].into_iter(), cx));
@@ -156,16 +160,7 @@ impl Walks {
                 let share = |wanted| u64::from(wanted) / ownership.map().active().count().max(1) as u64;
                 let enough_keys = walk.names_wanted.map_or(COUNTED_AHEAD, share);
                 let ahead = ranges_ahead(&walk, last, ownership, cx);
-                cx.emit(Effect::Walk(ScanChunk {
-                    id,
-                    walk,
-                    end,
-                    epoch,
-                    ahead,
-                    enough_keys,
-                    now_ms,
-                    snapshot,
-                }));
+                cx.emit(Effect::Walk(ScanChunk { id, walk, end, epoch, ahead, enough_keys, time, snapshot }));
             }
             ready.is_none() && cx.now_us - *arrived_us < cx.timing.refuse_us
         });

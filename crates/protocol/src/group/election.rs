@@ -10,7 +10,7 @@
 use super::promises::Promises;
 use super::slow_disks::{SlowPeers, is_hung};
 use super::timers::ANSWER;
-use super::{Group, Phase};
+use super::{Group, Phase, outages};
 use crate::context::Context;
 use crate::{Ballot, Fitness, GroupMessage, Mark, NodeId, Position, Promise};
 
@@ -130,6 +130,7 @@ impl Group {
             promises: Promises::new(self.boot_id),
             slow_peers: Box::default(),
         });
+        outages::begin_asking(self, cx);
         self.tick_candidate(cx);
     }
 
@@ -150,7 +151,7 @@ impl Group {
             || slow_peers.are_needed(has_promised, self.leadership.turns.is_last_resort(), cx);
         let is_overdue = cx.now_us - candidate.since_us > patience_us && !awaits_disks;
         // A peer's promise implies that the ballot is saved. A sole replica has to see to that itself.
-        if candidate.promises.is_complete(cx) && is_saved {
+        if candidate.promises.is_complete(cx) && is_saved && !outages::awaits_time(candidate.since_us, cx) {
             if candidate.is_log_shared {
                 cx.mark(Mark::InheritedCommit);
                 self.inherit_commit();
@@ -163,6 +164,7 @@ impl Group {
             self.step_down(cx);
         } else if cx.now_us >= candidate.prepare_us {
             candidate.prepare_us = cx.now_us + cx.timing.heartbeat_us;
+            outages::ask_time(cx);
             let call = candidate.promises.call();
             let prepare = GroupMessage::Prepare { ballot: self.hard.promised, tail: self.log.tail(), call };
             if is_saved {

@@ -36,6 +36,7 @@ mod lead;
 mod leadership;
 mod log;
 mod origin;
+pub(crate) mod outages;
 mod promises;
 mod recovery;
 mod retention;

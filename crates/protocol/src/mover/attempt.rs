@@ -353,7 +353,7 @@ impl Attempt {
             return false;
         }
         let is_early =
-            self.has_deadlines && tools.scheduler.time_ms(tools.env.cx) < sealed_ms + self.margin_ms;
+            self.has_deadlines && tools.scheduler.time(tools.env.cx).now_ms < sealed_ms + self.margin_ms;
         if self.loads.is_idle() && self.awaited.is_none() && !is_early {
             let not_before_ms =
                 if self.has_deadlines { sealed_ms.saturating_add_signed(self.shift_ms) } else { 0 };

@@ -62,7 +62,7 @@ impl Loads {
 
     fn send(&mut self, number: u32, tools: &mut Tools) {
         let errand = tools.send(self.unconfirmed[(number - self.confirmed) as usize].clone());
-        self.sent.push((errand, number, tools.scheduler.time_ms(tools.env.cx), tools.env.cx.now_us));
+        self.sent.push((errand, number, tools.scheduler.time(tools.env.cx).now_ms, tools.env.cx.now_us));
         self.last_sent_us = tools.env.cx.now_us;
     }
 

@@ -18,5 +18,7 @@ impl Replica {
         cx.shard_clock.step_down(cx.monotonic_us);
         cx.shard_clock.skip(slept_us);
         directory.skip_time(slept_us);
+        // What these know was counted on through the sleep.
+        (cx.peer_clocks, cx.bridge) = Default::default();
     }
 }

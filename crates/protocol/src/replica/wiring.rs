@@ -55,6 +55,9 @@ impl Replica {
                 | Message::Ping(_)
                 | Message::Pong { .. },
             ) => {}
+            Input::Unsent(to, Message::Routing(Routing::Bridging(_))) => {
+                cx.bridge.awaited.retain(|&keeper| keeper != to)
+            }
             Input::Unsent(hop, Message::Parcel(parcel)) if (parcel.from, parcel.to) != (cx.me, hop) => {
                 if parcel.from == cx.me {
                     self.carrying.on_broken(parcel.to, cx);
@@ -215,6 +218,7 @@ impl Replica {
                 self.learner.logs.on_answer(from.shard, position, diverged, cx)
             }
             Routing::Origin(origin) => self.directory.correct_origin(from.shard, origin),
+            Routing::Bridging(message) => crate::group::outages::receive(&self.group, from, message, cx),
             Routing::ShardTime(time) => self.directory.set_time(from.shard, time, cx),
             // Giving way to a higher ballot is always safe. The next election then picks one above it.
             Routing::HigherBallot(ballot) if self.group.start().is_some() => self.group.observe(ballot, cx),

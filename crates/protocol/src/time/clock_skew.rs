@@ -1,13 +1,15 @@
 //! How far the wall clocks of a shard's replicas are apart.
 //!
-//! No rule's safety depends on a wall clock, but the leader's judges the Unix times that clients send, as in `EXPIREAT` and
-//! `ONCE … SENT`. So a replica whose clock disagrees with its peers' should not lead, and the operator should hear of it.
+//! No rule's safety depends on a wall clock. But Unix deadlines end by the time on which a majority [agrees](PeerClocks::agreed_us), and the leader's
+//! clock judges `ONCE … SENT`. So a replica whose clock disagrees with its peers' should not lead, and the operator should hear of it.
 //!
 //! The answer to every [ping](crate::time::measurements) carries its sender's wall time. As in NTP, that is taken to belong to the
 //! middle of the round trip. A leader pings all its followers, so it can tell who is the odd one out. A follower pings only
 //! its leader. That is enough, because a leader that is the odd one out does not stay.
 
-use crate::{MAX_REPLICAS, Now, Replicas};
+use smallvec::SmallVec;
+
+use crate::{DRIFT, MAX_REPLICAS, Now, Replicas};
 
 /// Clocks that are further apart than this disagree. NTP does a hundred times better.
 pub const MAX_CLOCK_SKEW_US: u64 = 500_000;
@@ -24,6 +26,8 @@ pub(crate) struct PeerClocks {
     /// Each peer's wall time, and this replica's monotonic time at that moment. Counting on from there keeps a sample true
     /// when this replica's own wall clock is set.
     samples: [Option<Now>; MAX_REPLICAS],
+    /// The same from any answer, however slow, as of when that came. So each is a lower bound.
+    reached: [Option<Now>; MAX_REPLICAS],
     /// The replicas whose clocks disagree with those of a majority, as of the last sample.
     outliers: Replicas,
 }
@@ -47,6 +51,32 @@ impl PeerClocks {
             .filter(|&(_, offset_us)| is_decided && !has_majority(offset_us))
             .map(|(replica, _)| replica)
             .collect();
+    }
+
+    /// Notes that `peer`'s wall clock has reached `wall_us`.
+    pub fn note_reached(&mut self, peer: u8, wall_us: u64, now: Now) {
+        self.reached[usize::from(peer)] = Some(Now { wall_us, ..now });
+    }
+
+    /// What the peers' wall clocks have reached by now, as far as it knows.
+    pub fn reached_us(&self, now: Now) -> impl Iterator<Item = u64> {
+        self.reached.into_iter().flatten().filter_map(move |then| {
+            let age_us = now.monotonic_us - then.monotonic_us;
+            (age_us <= SAMPLE_LIFETIME_US).then(|| then.wall_us.saturating_add(age_us - age_us / DRIFT))
+        })
+    }
+
+    /// The Unix time that was taken to be `unix_us`, corrected as far as a majority's clocks are all on one side of it. This replica's clock
+    /// must be among those unless it is an outlier, so that the samples' noise does not move the time to and fro.
+    pub fn agreed_us(&self, unix_us: u64, now: Now, (me, majority): (u8, usize)) -> u64 {
+        let mut clocks = SmallVec::<[_; MAX_REPLICAS]>::from_iter(self.reached_us(now).chain([now.wall_us]));
+        clocks.sort_unstable();
+        let Some(minority) = clocks.len().checked_sub(majority) else { return unix_us };
+        let (least_us, most_us) = (clocks[minority], clocks[majority - 1]);
+        match self.is_outlier(me) {
+            true => unix_us.max(least_us).min(most_us),
+            false => unix_us.max(least_us.min(now.wall_us)).min(most_us.max(now.wall_us)),
+        }
     }
 
     /// Whether a majority's clocks agree, and that of `replica` is not among them.

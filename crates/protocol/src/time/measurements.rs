@@ -188,6 +188,11 @@ impl Measurements {
             .unwrap_or(self.nearest_us(&settings.timing))
     }
 
+    /// About the least time that a message from `node` takes. It is 0 until a round trip has been measured.
+    pub fn least_delay_us(&self, node: NodeId, settings: &Settings) -> u64 {
+        self.least_round_trip.us().map_or(0, |_| self.round_trip_to_us(node, settings) / 2)
+    }
+
     /// How long a save has taken lately.
     pub fn sync_us(&self) -> u64 {
         self.sync.smoothed_us

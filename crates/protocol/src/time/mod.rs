@@ -6,9 +6,11 @@
 //! - [`long_links`] finds the nodes that are too far away for a write without a token.
 //! - [`pacing`] decides how long work waits for a batch, by the [`machine_load`] among other things, unless an experiment gives a [`fixed_pace`].
 //! - [`shard_clock`] keeps the time by which keys expire, through failovers and restarts.
+//! - [`bridge`] has other shards count that on through an outage.
 //! - [`clock_skew`] notices a wall clock that disagrees with its peers'.
 //! - [`traces`] records where requests wait.
 
+pub(crate) mod bridge;
 pub(crate) mod clock_skew;
 pub(crate) mod distances;
 pub(crate) mod fixed_pace;

@@ -12,7 +12,7 @@
 //! - A machine's [suspension](crate::Replica::handle_suspended) does not count, since only a wall clock has measured it.
 //!
 //! So the time never runs ahead of real time, and falls behind only by a message delay at each failover, and by the time
-//! for which no replica was running, unless a host can [tell how long](crate::Replica::resume_time) that was.
+//! for which no replica was running, unless a host or [another shard](super::bridge) can [tell how long](crate::Replica::resume_time) that was.
 
 use crate::{Ballot, DRIFT, TimeReading};
 
@@ -57,6 +57,11 @@ impl ShardClock {
         let ballot = ballot.filter(|_| ballot > self.suspended_in);
         let heard = self.base.map(|(reading, _)| reading).filter(|reading| Some(reading.ballot) == ballot);
         self.steady_since = self.steady_since.or(heard);
+    }
+
+    /// Whether it has seen a leader alive since it last started or slept. If not, the time may have stood still.
+    pub fn is_steady(&self) -> bool {
+        self.steady_since.is_some()
     }
 
     /// Leaves out `slept_us`, by which the monotonic clock has jumped.

@@ -123,12 +123,19 @@ impl History {
         for whole in DATABASES.map(|database| Walk { database, ..Walk::all(Some(1_000)) }) {
             let mut walked = WalkResult::default();
             while walked.next < end {
-                walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, 0)?);
+                walked.extend(reader.walk(
+                    &Walk { cursor: walked.next, ..whole.clone() },
+                    end,
+                    Default::default(),
+                )?);
             }
             walked.sort_keys();
-            assert_eq!(walked, state.walk(&whole, end, 0));
+            assert_eq!(walked, state.walk(&whole, end, Default::default()));
         }
-        let (found, mut expected) = (reader.due(KEYS, usize::MAX, || ())?, state.due(KEYS));
+        let (found, mut expected) = (
+            reader.due(skein_data::ShardTime::at(KEYS), usize::MAX, || ())?,
+            state.due(skein_data::ShardTime::at(KEYS)),
+        );
         expected.retain(|due| found.contains(due) || !is_stale(&due.entry(), state));
         assert_eq!(found, expected);
         let elements = state.iter().filter(|(key, _)| key.space == Space::Element);

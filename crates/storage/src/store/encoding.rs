@@ -6,7 +6,8 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use skein_data::{
-    Blob, Collection, Database, Due, Key, Record, SLOTS, Section, Space, Value, ValueType, Version,
+    Blob, Collection, Database, Due, Key, Record, SLOTS, Section, ShardTime, Space, UNIX_DEADLINES_END_MS,
+    Value, ValueType, Version, unix_deadline_ms,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -96,8 +97,10 @@ impl SortPrefix {
         }
     }
 
-    /// The first sort prefix of this time in the expiry index.
-    pub fn at_time(time_ms: u64) -> Self {
+    /// The first sort prefix of this stored deadline in the expiry index. Unix times lie among the shard's times of three centuries from now.
+    pub fn at_time(stored_ms: u64) -> Self {
+        let time_ms =
+            unix_deadline_ms(stored_ms).map_or(stored_ms, |unix_ms| UNIX_DEADLINES_END_MS + unix_ms);
         Self(time_ms.min((Self::END.0 >> Self::BITS_IN_TIME) - 1) << Self::BITS_IN_TIME)
     }
 
@@ -222,13 +225,13 @@ enum Tag {
 }
 
 /// An encoded key's [end](Record::end_ms), or the end of time if it has none.
-pub(super) fn end_ms(bytes: &[u8]) -> u64 {
+pub(super) fn end_ms(bytes: &[u8], time: ShardTime) -> u64 {
     let deadline_ms = deadline_ms(bytes);
     match (deadline_ms < u64::MAX).then(|| postcard::from_bytes::<(Option<u64>, Version, Tag)>(bytes)) {
         Some(Ok((.., Tag::TimedHash { ends_after_ms }))) => {
             deadline_ms.saturating_add(ends_after_ms.unwrap_or(u64::MAX))
         }
-        _ => deadline_ms,
+        _ => time.of_stored(deadline_ms),
     }
 }
 

@@ -170,7 +170,9 @@ impl Writer {
                 self.store.is_used[key.database.index()].store(true, Relaxed);
             }
             if key.space == Space::Deadline && record.is_some() {
-                self.store.earliest_ms[key.database.index()].fetch_min(Due::in_entry(&key.name).0, SeqCst);
+                let (deadline_ms, _) = Due::in_entry(&key.name);
+                self.store.earliest_ms[key.database.index()][range_scan::clock_of(deadline_ms)]
+                    .fetch_min(deadline_ms, SeqCst);
             }
         }
         self.store.memtable.end_write();
@@ -226,7 +228,7 @@ impl Writer {
         self.store
             .versions
             .install(staged.manifest(&self.store.file_manager).clone(), &self.store.memtable)?;
-        self.store.earliest_ms.iter().for_each(|ms| ms.store(0, SeqCst));
+        self.store.earliest_ms.iter().flatten().for_each(|ms| ms.store(0, SeqCst));
         self.store.find_used_databases();
         self.mark_clean();
         Ok(())

@@ -3,7 +3,10 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use skein_data::{CURSOR_BITS_IN_SLOT, Database, Due, SHORTEST_LEG, Section, Space, Walk, WalkResult};
+use skein_data::{
+    CURSOR_BITS_IN_SLOT, Database, Due, SHORTEST_LEG, Section, ShardTime, Space, UNIX_DEADLINES_END_MS, Walk,
+    WalkResult, unix_deadline_ms,
+};
 use skein_env::sync::Mutex;
 
 use super::encoding::{self, SortPrefix, TOMBSTONE};
@@ -50,13 +53,14 @@ impl KeySnapshot {
     pub fn each_deadline(
         &self,
         slots: std::ops::Range<u16>,
+        time: ShardTime,
         mut visit: impl FnMut(Option<u64>),
     ) -> Result<(), Error> {
         let [mut from, end] =
             [slots.start, slots.end].map(|slot| SortPrefix(u64::from(slot) << SortPrefix::BITS_IN_SLOT));
         while from < end {
             from = self.0.scan_batch([from, end], MAX_ROWS, |_, value| {
-                visit(Some(encoding::end_ms(value)).filter(|&at_ms| at_ms < u64::MAX));
+                visit(Some(encoding::end_ms(value, time)).filter(|&at_ms| at_ms < u64::MAX));
                 Ok(true)
             })?;
         }
@@ -68,7 +72,7 @@ impl KeySnapshot {
         &self,
         walk: &Walk,
         end: u64,
-        now_ms: u64,
+        time: ShardTime,
         gone_ms: Option<u64>,
     ) -> Result<WalkResult, Error> {
         let rows =
@@ -76,11 +80,11 @@ impl KeySnapshot {
         let (mut walked, mut name_bytes, mut due_bytes) = (WalkResult::default(), 0, 0);
         let span = [walk.cursor.min(end), end].map(|cursor| SortPrefix(cursor * GRAIN));
         let next = self.0.scan_batch(span, rows, |name, value| {
-            let end_ms = encoding::end_ms(value);
+            let end_ms = encoding::end_ms(value, time);
             if gone_ms.is_some_and(|gone_ms| end_ms <= gone_ms) {
                 return Ok(true);
             }
-            if end_ms <= now_ms {
+            if end_ms <= time.now_ms {
                 walked.due.push(name.into());
                 due_bytes += name.len() + value.len();
                 return Ok(walked.due.len() < MAX_DUE && due_bytes < MAX_DUE_BYTES);
@@ -102,9 +106,9 @@ impl KeySnapshot {
 
 impl Reader {
     /// The next leg of a walk over the keys, which stops at the cursor `end` or before. It sees every
-    /// [`write`](super::Writer::write) that has returned, and reports keys whose deadlines are not after `now_ms` as due.
-    pub fn walk(&self, walk: &Walk, end: u64, now_ms: u64) -> Result<WalkResult, Error> {
-        self.key_snapshot(walk.database).walk(walk, end, now_ms, None)
+    /// [`write`](super::Writer::write) that has returned, and reports keys whose deadlines have passed at `time` as due.
+    pub fn walk(&self, walk: &Walk, end: u64, time: ShardTime) -> Result<WalkResult, Error> {
+        self.key_snapshot(walk.database).walk(walk, end, time, None)
     }
 
     /// A database's keys as they are now. It may show a part of a [`write`](super::Writer::write) that runs meanwhile.
@@ -132,17 +136,17 @@ impl Reader {
         }
     }
 
-    /// The first `most` entries of the expiry index, as far as their deadlines are not after `now_ms`. Only one thread
+    /// The first `most` entries of the expiry index, as far as their deadlines have passed at `time`. Only one thread
     /// may ask at a time.
     ///
     /// The store remembers how early the first entry can be. So this costs nothing while none is due, and the
     /// entries that were struck are passed only once. Their number has no bound, so a caller that times reads can
     /// time each batch: what `begin` returns is dropped at the batch's end.
-    pub fn due<T>(&self, now_ms: u64, most: usize, begin: impl Fn() -> T) -> Result<Vec<Due>, Error> {
-        self.due_in_any(now_ms, most, |database, earliest_ms| {
+    pub fn due<T>(&self, time: ShardTime, most: usize, begin: impl Fn() -> T) -> Result<Vec<Due>, Error> {
+        self.due_in_any(time, most, |index, earliest_ms| {
             // An entry that is written from here on lowers it again, whether this search sees it or not.
             let from_ms = earliest_ms.swap(u64::MAX, SeqCst);
-            self.due_from(database, SortPrefix::at_time(from_ms), now_ms, most, &begin)
+            self.due_from(index, SortPrefix::at_time(from_ms), time, most, &begin)
                 .inspect_err(|_| _ = earliest_ms.fetch_min(from_ms, SeqCst))
         })
     }
@@ -151,25 +155,29 @@ impl Reader {
     pub fn due_after<T>(
         &self,
         last: &Due,
-        now_ms: u64,
+        time: ShardTime,
         most: usize,
         begin: impl Fn() -> T,
     ) -> Result<Vec<Due>, Error> {
         let from = SortPrefix(place_of(last).0 + 1);
-        self.due_in_any(now_ms, most, |database, _| self.due_from(database, from, now_ms, most, &begin))
+        self.due_in_any(time, most, |index, earliest_ms| {
+            self.due_from(index, from.max(SortPrefix::at_time(earliest_ms.load(SeqCst))), time, most, &begin)
+        })
     }
 
-    /// The first `most` of what `search` finds in the databases in which anything may be due.
+    /// The first `most` of what `search` finds in the databases, and by the clocks, in which anything may be due.
     fn due_in_any(
         &self,
-        now_ms: u64,
+        time: ShardTime,
         most: usize,
-        search: impl Fn(Database, &AtomicU64) -> Result<Vec<Due>, Error>,
+        search: impl Fn((Database, usize), &AtomicU64) -> Result<Vec<Due>, Error>,
     ) -> Result<Vec<Due>, Error> {
         let mut due = Vec::new();
-        for (database, earliest_ms) in Database::all().zip(&self.store.earliest_ms) {
-            if earliest_ms.load(SeqCst) <= now_ms {
-                due.append(&mut search(database, earliest_ms)?);
+        for (database, by_clock) in Database::all().zip(&self.store.earliest_ms) {
+            for (clock, earliest_ms) in by_clock.iter().enumerate() {
+                if time.has_passed(earliest_ms.load(SeqCst)) {
+                    due.append(&mut search((database, clock), earliest_ms)?);
+                }
             }
         }
         due.sort_by_cached_key(place_of);
@@ -179,34 +187,36 @@ impl Reader {
 
     fn due_from<T>(
         &self,
-        database: Database,
-        mut from: SortPrefix,
-        now_ms: u64,
+        (database, clock): (Database, usize),
+        from: SortPrefix,
+        time: ShardTime,
         most: usize,
         begin: impl Fn() -> T,
     ) -> Result<Vec<Due>, Error> {
-        let earliest_ms = &self.store.earliest_ms[database.index()];
+        let earliest_ms = &self.store.earliest_ms[database.index()][clock];
+        let starts = [SortPrefix(0), SortPrefix::at_time(UNIX_DEADLINES_END_MS), SortPrefix::END];
+        let (mut from, end) = (from.max(starts[clock]), starts[clock + 1]);
         let (mut due, mut wants_more) = (Vec::new(), true);
-        while wants_more && from < SortPrefix::END {
+        while wants_more && from < end {
             let _batch = begin();
-            from = self.view(Space::Deadline.of(database)).scan_batch(
-                [from, SortPrefix::END],
-                MAX_ROWS,
-                |entry, _| {
+            from =
+                self.view(Space::Deadline.of(database)).scan_batch([from, end], MAX_ROWS, |entry, _| {
                     let (deadline_ms, name) = Due::in_entry(entry);
+                    if clock_of(deadline_ms) != clock {
+                        return Ok(true);
+                    }
                     earliest_ms.fetch_min(deadline_ms, SeqCst);
-                    wants_more &= deadline_ms <= now_ms && due.len() < most;
+                    wants_more &= time.has_passed(deadline_ms) && due.len() < most;
                     due.extend(wants_more.then(|| Due { deadline_ms, key: database.key(name) }));
                     Ok(wants_more)
-                },
-            )?;
+                })?;
         }
         Ok(due)
     }
 
     /// False only if the last call of [`due`](Self::due) found the expiry index empty, and nothing has been entered since.
     pub fn has_deadlines(&self) -> bool {
-        self.store.earliest_ms.iter().any(|ms| ms.load(SeqCst) < u64::MAX)
+        self.store.earliest_ms.iter().flatten().any(|ms| ms.load(SeqCst) < u64::MAX)
     }
 }
 
@@ -265,6 +275,11 @@ impl SectionView {
             }
         }
     }
+}
+
+/// 0 if a stored deadline is a time of the shard, and 1 if it is a Unix time. Each kind is searched by itself.
+pub(super) fn clock_of(deadline_ms: u64) -> usize {
+    unix_deadline_ms(deadline_ms).is_some().into()
 }
 
 /// Where its entry sorts, which does not depend on the database.

@@ -26,8 +26,8 @@ pub(super) struct Store {
     pub memtable: Memtable,
     pub versions: VersionSet,
     pub file_manager: Arc<FileManager>,
-    /// No entry of each database's expiry index is earlier.
-    pub earliest_ms: [AtomicU64; Database::COUNT],
+    /// No entry of each database's expiry index is earlier, by the [clock](super::range_scan::clock_of) of its deadline.
+    pub earliest_ms: [[AtomicU64; 2]; Database::COUNT],
     /// By database: whether it may have keys.
     pub is_used: [AtomicBool; Database::COUNT],
     /// The size of the active memtable, published by the writer.

@@ -5,7 +5,7 @@
 //! may also reach the peers of such a request's delegate. A node that is not ready, and has clients that wait, may search all shards.
 //!
 //! A node's map of slots may be old, so a request may involve any shard that has been offered one of its slots. Each attempt is still held
-//! to the destinations that it names. Only the news of moves and of shards may reach every node.
+//! to the destinations that it names. Only the news of moves and of shards, and a shard's time, may reach every node.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -199,6 +199,7 @@ impl Genuineness {
         let is_to_target = || self.orders.iter().any(|order| order.to == to.shard);
         let allowed = match named_in(message) {
             [] if from.shard == to.shard => true,
+            [] if matches!(message, Message::Routing(Routing::Bridging(_))) => true,
             [] if is_search(message) && [from, to].iter().any(|node| self.checking.contains(node)) => true,
             // A change of the roster looks for the leaders of all shards, and may be given up before it is sent.
             [] if is_search(message) && self.smaller.is_some() => true,

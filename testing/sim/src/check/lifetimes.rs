@@ -99,6 +99,14 @@ impl Lifetimes {
                     let starts_us = [self.asked[ticket as usize].0, self.sent_us[ticket as usize]];
                     self.earliest_end_us.insert(key, starts_us.map(|start_us| start_us + shortest_us));
                 }
+                // The wall clocks decide when this ends, and they may all be wrong.
+                (
+                    ExpiryOp::Set { deadline: Some(Deadline::Until(_)), .. }
+                    | ExpiryOp::Limit(Deadline::Until(_), _),
+                    _,
+                ) => {
+                    self.earliest_end_us.insert(key, [0; 2]);
+                }
                 (ExpiryOp::Expire(_), _) => {
                     let early_us = self.earliest_end_us[&key][0].saturating_sub(true_us);
                     ensure!(
@@ -113,10 +121,10 @@ impl Lifetimes {
         Ok(())
     }
 
-    pub fn on_stored(&mut self, shard: ShardId, writes: &[Write]) {
+    pub fn on_stored(&mut self, shard: ShardId, time: skein_data::ShardTime, writes: &[Write]) {
         for (key, record) in writes.iter().filter(|(key, _)| key.space == Space::Data) {
             let Some(record) = record else { continue };
-            let Some(at_ms) = record.end_ms() else { continue };
+            let Some(at_ms) = record.end_ms(time) else { continue };
             // A replica that lags may store the copy of an earlier move again.
             let latest_ms =
                 self.deadlines_ms.entry((key.clone(), record.version)).or_default().entry(shard).or_default();

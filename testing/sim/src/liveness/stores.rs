@@ -44,9 +44,13 @@ fn find_flaw(reader: &Reader, dir: &DataDir, mut model: Records) -> Result<Optio
     for whole in Database::all().map(|database| Walk::over(database, Some(u32::MAX))) {
         let (end, mut walked) = (whole.end, WalkResult { next: whole.cursor, ..WalkResult::default() });
         while walked.next < end {
-            walked.extend(reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, 0)?);
+            walked.extend(reader.walk(
+                &Walk { cursor: walked.next, ..whole.clone() },
+                end,
+                Default::default(),
+            )?);
         }
-        if walked.count != model.walk(&whole, end, 0).count {
+        if walked.count != model.walk(&whole, end, Default::default()).count {
             return Ok(Some(format!("the store has keys that were deleted, among {:?}", walked.keys)));
         }
     }

@@ -82,8 +82,8 @@ impl World {
                 self.start_device(node, Device::SnapshotCopier);
             }
             Effect::Spool(job) => self.work_on_spool(node, job),
-            Effect::FindDue { after, now_ms, most } => {
-                self.input(self.conditions.disk_us, node, Input::FindDue { after, now_ms, most })
+            Effect::FindDue { after, time, most } => {
+                self.input(self.conditions.disk_us, node, Input::FindDue { after, time, most })
             }
             // It reads at once, so that its records are as old as they can be.
             Effect::Fetch(fetch) => {
@@ -270,7 +270,7 @@ impl World {
             crate::check::plain::check_certified(delivery, &process.store.data)?;
             let writes = self.checkers.verdicts.apply(node, delivery, &mut process.store)?;
             runs.check(&deliveries[at..], &writes, &process.store.data)?;
-            self.checkers.lifetimes.on_stored(node.shard, &writes);
+            self.checkers.lifetimes.on_stored(node.shard, delivery.proposed.window.time(), &writes);
             if is_first && self.storage.is_some() {
                 crate::check::scratch::check(delivery, &process.store.data, &writes, index as usize)?;
             }

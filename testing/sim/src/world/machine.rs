@@ -509,7 +509,10 @@ impl World {
 
     /// How many entries the expiry index of the node's store has.
     pub fn stored_deadlines(&self, node: NodeId) -> usize {
-        self.machine(node).process.as_ref().map_or(0, |process| process.store.data.due(u64::MAX).len())
+        self.machine(node)
+            .process
+            .as_ref()
+            .map_or(0, |process| process.store.data.due(skein_data::ShardTime::at(u64::MAX)).len())
     }
 
     /// Takes a key out of the node's modelled store, as a fault that no checksum shows would.

@@ -175,7 +175,7 @@ enum Input {
     RequestCheckpoint,
     FindDue {
         after: Option<Due>,
-        now_ms: u64,
+        time: skein_data::ShardTime,
         most: usize,
     },
     Walk(ScanChunk),

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use skein_data::{MapStore, Transaction};
+use skein_data::{MapStore, ShardTime, Transaction};
 use skein_disk::Event;
 use skein_protocol::{
     Command, Effect, Message, NodeId, Prepared, PreparedPart, Readings, Refusal, Request, ScanChunk, Ticket,
@@ -325,10 +325,10 @@ impl World {
             Input::Checkpointed(index) => replica.handle_checkpointed(index),
             Input::Snapshot(installed) => replica.handle_snapshot(installed.as_ref()),
             Input::RequestCheckpoint => replica.request_checkpoint(),
-            Input::FindDue { after, now_ms, most } => {
+            Input::FindDue { after, time, most } => {
                 let (data, has_deadlines) =
-                    (&process.store.data, !process.store.data.due(u64::MAX).is_empty());
-                let later = data.due(now_ms).into_iter().filter(|due| Some(due) > after.as_ref());
+                    (&process.store.data, !process.store.data.due(ShardTime::at(u64::MAX)).is_empty());
+                let later = data.due(time).into_iter().filter(|due| Some(due) > after.as_ref());
                 replica.handle_due(later.take(most).collect(), has_deadlines);
             }
             Input::Walk(chunk @ ScanChunk { snapshot: None, .. }) => {
@@ -336,7 +336,7 @@ impl World {
             }
             Input::Walk(chunk @ ScanChunk { snapshot: Some((taker, gone_ms)), .. }) => {
                 if let Some(Some(data)) = process.key_snapshots.get_mut(&taker) {
-                    data.retain(|_, record| record.end_ms().is_none_or(|end_ms| end_ms > gone_ms));
+                    data.retain(|_, record| record.end_ms(chunk.time).is_none_or(|end_ms| end_ms > gone_ms));
                     replica.handle_walked(&chunk, read_chunk(&chunk, data));
                 }
             }
@@ -361,7 +361,7 @@ impl World {
 }
 
 fn read_chunk(chunk: &ScanChunk, data: &skein_data::Records) -> Vec<(u16, skein_data::WalkResult)> {
-    let Ok(legs) = chunk.read::<std::convert::Infallible>(|walk, end| Ok(data.walk(walk, end, chunk.now_ms)));
+    let Ok(legs) = chunk.read::<std::convert::Infallible>(|walk, end| Ok(data.walk(walk, end, chunk.time)));
     legs
 }
 

@@ -129,6 +129,10 @@ impl TestCluster {
                 let deadline = Some(if how == "for" { Deadline::In } else { Deadline::At }(ms.parse()?));
                 (name, ExpiryOp::Set { value: value.into(), condition: None, deadline }.into())
             }
+            ["set", name, value, "ending", ms] => {
+                let deadline = Some(Deadline::Until(ms.parse()?));
+                (name, ExpiryOp::Set { value: value.into(), condition: None, deadline }.into())
+            }
             ["pttl", name] => (name, ExpiryOp::Pttl.into()),
             ["ttl", name] => (name, ExpiryOp::Ttl.into()),
             ["pexpiretime", name] => (name, ExpiryOp::ExpireTime.into()),

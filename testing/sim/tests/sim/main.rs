@@ -71,6 +71,7 @@ mod offers;
 mod old_flushes;
 mod old_pipelines;
 mod optimistic_reads;
+mod outages;
 mod outdated_disks;
 mod outdated_scripts;
 mod packets;

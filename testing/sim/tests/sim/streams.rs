@@ -31,6 +31,12 @@ impl TestCluster {
         Ok(self.wait_for(ticket)?[0].items().iter().filter_map(id).collect())
     }
 
+    /// Sets all clocks of shard 0, and lets its leader hear of the others.
+    fn agree_on_time(&mut self, ahead_ms: u64) -> TestResult {
+        self.set_clocks("s0a s0b s0c", ahead_ms)?;
+        self.run(1_000 * DELAY_US)
+    }
+
     fn set_clocks(&mut self, names: &str, ahead_ms: u64) -> TestResult {
         for name in names.split(' ') {
             self.world.set_clock(node(name)?, 1_000 * ahead_ms as i64);
@@ -40,10 +46,10 @@ impl TestCluster {
 }
 
 #[test]
-fn ids_follow_the_leaders_clock_and_do_not_go_back_with_it() -> TestResult {
+fn ids_follow_the_shards_clock_and_do_not_go_back_with_it() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     for ahead_ms in [HOUR_MS, 0, 2 * HOUR_MS] {
-        cluster.set_clocks("s0a s0b s0c", ahead_ms)?;
+        cluster.agree_on_time(ahead_ms)?;
         let ticket = cluster.ask_stream("s1b", append(), "")?;
         cluster.wait_for(ticket)?;
     }
@@ -115,7 +121,8 @@ fn a_script_on_a_node_with_a_wrong_clock_commits_with_the_shards_time() -> TestR
 fn commit_beside_a_wrong_clock(level: skein_data::Level) -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
     cluster.level = level;
-    cluster.set_clocks("s0a s0b s0c s1a", HOUR_MS)?;
+    cluster.agree_on_time(HOUR_MS)?;
+    cluster.set_clocks("s1a", HOUR_MS)?;
     cluster.set_clocks("s1b", 2 * HOUR_MS)?;
     // The first commits its first run, which has guessed right that its counter is new. The others fetch the shard's time.
     for (source, counters_shard) in [(IGNORES_ID, 0), (IGNORES_ID, 1), (USES_ID, 1)] {
@@ -133,7 +140,7 @@ fn commit_beside_a_wrong_clock(level: skein_data::Level) -> TestResult {
 #[test]
 fn a_pinned_time_counts_only_near_the_shards() -> TestResult {
     let mut cluster = TestCluster::new(settings(2))?;
-    cluster.set_clocks("s0a s0b s0c", HOUR_MS)?;
+    cluster.agree_on_time(HOUR_MS)?;
     for pinned_ms in [1, HOUR_MS, 2 * HOUR_MS] {
         let (id, words) = (NewId::Pinned(pinned_ms), vec!["f".into(), "v".into()]);
         let ticket = cluster.ask_stream("s1b", StreamOp::Add { id, words, creates: true, trim: None }, "")?;

@@ -268,9 +268,8 @@ impl UncheckedCluster {
                     replica.handle_exported(number, saved.export(&export));
                 }
                 Effect::Walk(chunk) if chunk.snapshot.is_none() => {
-                    let Ok(legs) = chunk.read::<std::convert::Infallible>(|walk, end| {
-                        Ok(store.walk(walk, end, chunk.now_ms))
-                    });
+                    let Ok(legs) = chunk
+                        .read::<std::convert::Infallible>(|walk, end| Ok(store.walk(walk, end, chunk.time)));
                     replica.handle_walked(&chunk, legs)
                 }
                 Effect::Reply(ticket, reply) => _ = self.replies.insert(ticket, reply.ok()),

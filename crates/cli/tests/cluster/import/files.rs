@@ -76,8 +76,7 @@ fn a_hash_is_compared_with_its_fields_deadlines_but_without_those_that_end_meanw
 
 /// See `journal/bugs/import-takes-its-own-keys-for-others.md`.
 #[test]
-#[should_panic(expected = "another value or lifetime exists already")]
-fn an_import_can_be_run_again_after_an_outage_has_lengthened_its_lifetimes() {
+fn an_import_can_be_run_again_after_an_outage() {
     let cluster = Cluster::start(1);
     let line =
         |key| format!(r#"{{"key":"{key}","type":"string","value":"ann","expires_at_ms":4102444800000}}"#);

@@ -5,25 +5,26 @@ use skein_data::{
     apply_alone, cursor_at,
 };
 
+use skein_data::ShardTime;
+
 use super::*;
 
 impl Rig {
     pub(super) fn check_in_order(&self, timestamp: u64) {
-        let (end, now_ms) = (cursor_at(SLOTS), timestamp / 2);
+        let (end, time) = (cursor_at(SLOTS), ShardTime::at(timestamp / 2));
         let whole = Walk::all(Some(1));
         let mut walked = WalkResult::default();
         while walked.next < end {
-            walked.extend(
-                self.reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, now_ms).unwrap(),
-            );
+            walked
+                .extend(self.reader.walk(&Walk { cursor: walked.next, ..whole.clone() }, end, time).unwrap());
         }
         walked.sort_keys();
         walked.due.sort();
-        assert_eq!(walked, self.model.walk(&whole, end, now_ms));
+        assert_eq!(walked, self.model.walk(&whole, end, time));
 
-        let (now_ms, most) = (timestamp * 37 % 1_000, timestamp as usize % 9 * 100);
-        let due: Vec<_> = self.model.due(now_ms).into_iter().take(most).collect();
-        assert_eq!(self.reader.due(now_ms, most, || ()).unwrap(), due);
+        let (time, most) = (ShardTime::at(timestamp * 37 % 1_000), timestamp as usize % 9 * 100);
+        let due: Vec<_> = self.model.due(time).into_iter().take(most).collect();
+        assert_eq!(self.reader.due(time, most, || ()).unwrap(), due);
     }
 
     fn run(&mut self, name: &str, ops: impl Iterator<Item = Op>) {
@@ -49,9 +50,9 @@ fn one_snapshot_serves_ranges_in_any_order_and_across_any_gap() {
     // The gaps have no keys, a few and many, and some ranges lie behind or overlap the last.
     for first in [0, 200, 400, 650, 900, 5_000, 4_900, 100, 100, 16_000] {
         let (walk, end) = (Walk { cursor: cursor_at(first), ..Walk::all(Some(500)) }, cursor_at(first + 200));
-        let mut walked = keys.walk(&walk, end, 0, None).unwrap();
+        let mut walked = keys.walk(&walk, end, ShardTime::at(0), None).unwrap();
         walked.sort_keys();
-        assert_eq!(walked, rig.model.walk(&walk, end, 0), "from slot {first}");
+        assert_eq!(walked, rig.model.walk(&walk, end, ShardTime::at(0)), "from slot {first}");
     }
 }
 
@@ -100,14 +101,17 @@ fn with_stale_deadlines() -> Rig {
     rig.checkpoint(0);
     rig.settle();
     rig.model.drop_stale_deadlines();
-    assert_eq!(rig.model.due(9_000).len(), 1);
+    assert_eq!(rig.model.due(ShardTime::at(9_000)).len(), 1);
     rig
 }
 
 #[test]
 fn an_idle_store_drops_stale_deadlines_and_no_others() {
     let rig = with_stale_deadlines();
-    eventually("their going", || rig.reader.due(9_000, usize::MAX, || ()).unwrap() == rig.model.due(9_000));
+    eventually("their going", || {
+        rig.reader.due(ShardTime::at(9_000), usize::MAX, || ()).unwrap()
+            == rig.model.due(ShardTime::at(9_000))
+    });
 }
 
 #[test]
@@ -120,7 +124,10 @@ fn a_deadline_is_not_judged_by_a_write_that_a_crash_can_undo() {
     drop(manifest);
     let mut rig = rig.reopen(|_| ()).unwrap();
     rig.model.drop_stale_deadlines();
-    assert_eq!(rig.reader.due(9_000, usize::MAX, || ()).unwrap(), rig.model.due(9_000));
+    assert_eq!(
+        rig.reader.due(ShardTime::at(9_000), usize::MAX, || ()).unwrap(),
+        rig.model.due(ShardTime::at(9_000))
+    );
 }
 
 #[test]
@@ -128,7 +135,7 @@ fn only_the_row_cache_outlasts_a_dropped_deadline() {
     let mut rig = Rig::new(1 << 20);
     let hold = ExpiryOp::Set { value: "held".into(), condition: None, deadline: Some(Deadline::In(1_000)) };
     rig.run("seat", [Op::from(hold)].into_iter());
-    let entry = rig.model.due(9_000)[0].entry();
+    let entry = rig.model.due(ShardTime::at(9_000))[0].entry();
     assert!(rig.reader.get_uncached(&entry).unwrap().is_some());
     rig.checkpoint(0);
     rig.settle();
@@ -146,7 +153,7 @@ fn only_the_row_cache_outlasts_a_dropped_deadline() {
                 .run(&rig.reader.store)
                 .unwrap();
         }
-        rig.reader.due(9_000, usize::MAX, || ()).unwrap().is_empty()
+        rig.reader.due(ShardTime::at(9_000), usize::MAX, || ()).unwrap().is_empty()
     });
     assert!(rig.reader.get(&entry).unwrap().is_some());
     assert_eq!(rig.reader.get_uncached(&entry).unwrap(), None);
@@ -167,12 +174,34 @@ fn reclaiming_gives_back_the_room_of_deleted_keys_and_hashes_without_further_wri
     let mut rig = Rig::new(0);
     rig.fill_hash("hash", 1_000);
     rig.fill(1);
+    let before = rig.reader.disk_bytes();
     (1..KEYS).map(key).for_each(|key| rig.write(key, None));
     rig.run("hash", [Op::Set("x".into())].into_iter());
     rig.checkpoint(0);
     rig.settle();
-    let before = rig.reader.disk_bytes();
     rig.reader.set_reclaiming(true);
     eventually("the room's coming back", || rig.reader.disk_bytes() < before / 50);
     rig.reopen(|_| ()).unwrap().check();
+}
+
+#[test]
+fn unix_deadlines_are_found_by_their_own_clock() {
+    let mut rig = Rig::new(0);
+    // The last lies among the Unix times in the index.
+    let far = Deadline::In(skein_data::UNIX_DEADLINES_END_MS + 1_015);
+    let deadlines = (1_000..1_040).flat_map(|ms| [Deadline::In(ms), Deadline::Until(ms)]).chain([far]);
+    for (number, deadline) in deadlines.enumerate() {
+        let set = ExpiryOp::Set { value: "held".into(), condition: None, deadline: Some(deadline) };
+        rig.run(&format!("seat{number}"), [set.into()].into_iter());
+    }
+    for (now_ms, unix_ms, count) in [(0, 1_019, 20), (1_009, 0, 10), (1_004, 1_029, 35), (2_000, 2_000, 80)] {
+        let time = ShardTime { now_ms, offset_ms: now_ms as i64 - unix_ms };
+        let mut found = rig.reader.due(time, 7, || ()).unwrap();
+        for _ in 0..20 {
+            found.extend(rig.reader.due_after(found.last().unwrap(), time, 7, || ()).unwrap());
+        }
+        assert_eq!((found.len(), &found), (count, &rig.model.due(time)));
+        let walked = rig.reader.walk(&Walk::all(None), cursor_at(SLOTS), time).unwrap();
+        assert_eq!(walked.due.len(), count);
+    }
 }

@@ -204,7 +204,7 @@ impl Store {
         self.transactions += 1;
         let (_, part) = transaction.clone().split(&self.slots).swap_remove(0);
         if let Some(walk) = part.walk() {
-            let walked = self.records.walk(walk, walk.end, self.window.now_ms);
+            let walked = self.records.walk(walk, walk.end, self.window.time());
             return Answer::Committed(vec![(0, skein_data::Output::Walked(Box::new(walked)))]);
         }
         let timestamp = Timestamp { counter: self.transactions, shard: 0 };
