@@ -119,20 +119,19 @@ tests:
   - name: a following backup that stands still alerts within a minute, and one that was stopped in order does not, whoever missed that
     interval: 15s
     input_series:
-      - { series: 'skein_backup_timestamp_seconds{job="stuck", node="s0a"}', values: 0+15x4 60x8 }
-      - { series: 'skein_backup_following{job="stuck", node="s0a"}', values: 1x12 }
-      - { series: 'skein_backup_timestamp_seconds{job="stuck", node="restarted"}', values: 0x12 }
-      - { series: 'skein_backup_following{job="stuck", node="restarted"}', values: 0x12 }
-      - { series: 'skein_backup_timestamp_seconds{job="sound", node="s0a"}', values: 0 0+15x11 }
-      - { series: 'skein_backup_following{job="sound", node="s0a"}', values: 1x12 }
-      - { series: 'skein_backup_timestamp_seconds{job="stopped", node="s0a"}', values: 0+15x2 30x10 }
-      - { series: 'skein_backup_following{job="stopped", node="s0a"}', values: 1 1 0x10 }
-      - { series: 'skein_backup_timestamp_seconds{job="stopped", node="cut off"}', values: 0 15x11 }
-      - { series: 'skein_backup_following{job="stopped", node="cut off"}', values: 1x12 }
+      - { series: 'skein_backup_place_timestamp_seconds{job="skein", place="stuck", node="s0a", state="following"}', values: 0+15x4 60x8 }
+      - { series: 'skein_backup_place_timestamp_seconds{job="skein", place="stuck", node="restarted", state="following"}', values: 0 15 stale _ 15x8 }
+      - { series: 'skein_backup_place_timestamp_seconds{job="skein", place="sound", node="s0a", state="following"}', values: 0 0+15x11 }
+      - { series: 'skein_backup_place_timestamp_seconds{job="skein", place="sound", node="cut off", state="following"}', values: 0x12 }
+      - { series: 'skein_backup_place_timestamp_seconds{job="skein", place="stopped", node="s0a", state="following"}', values: 0 15 stale }
+      - { series: 'skein_backup_place_timestamp_seconds{job="skein", place="stopped", node="s0a", state="stopped"}', values: _ _ 30x10 }
+      - { series: 'skein_backup_place_timestamp_seconds{job="skein", place="stopped", node="cut off", state="following"}', values: 0 15x11 }
+      - { series: 'skein_backup_place_timestamp_seconds{job="skein", place="resumed", node="cut off", state="stopped"}', values: 0x12 }
+      - { series: 'skein_backup_place_timestamp_seconds{job="skein", place="resumed", node="s0a", state="following"}', values: 0 15 30x10 }
     promql_expr_test:
-      - expr: count by (job) (ALERTS{alertstate="firing", alertname="SkeinBackupBehind"})
+      - expr: count by (place) (ALERTS{alertstate="firing", alertname="SkeinBackupBehind"})
         eval_time: 2m
-        exp_samples: [{ labels: '{job="stuck"}', value: 1 }]
+        exp_samples: [{ labels: '{place="stuck"}', value: 1 }, { labels: '{place="resumed"}', value: 1 }]
 
   - name: a backup counts for 26 hours even if its nodes restart, and a cluster without any alerts
     interval: 1h

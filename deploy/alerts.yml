@@ -192,14 +192,15 @@ groups:
         annotations:
           summary: The feed {{ $labels.reader }} is over a minute behind.
 
-      # The nodes that have heard from the backup last know whether it still follows. It reports every 5 s.
+      # The nodes that have heard from a backup last know whether it still follows. It reports every 5 s.
       - alert: SkeinBackupBehind
         expr: >
-          time() - max by (job) (skein_backup_timestamp_seconds * (skein_backup_following == 1)) > 30
-          unless max by (job) (skein_backup_timestamp_seconds) > max by (job) (skein_backup_timestamp_seconds * skein_backup_following)
+          time() - max by (job, place) (skein_backup_place_timestamp_seconds{state="following"}) > 30
+          unless max by (job, place) (skein_backup_place_timestamp_seconds{state="stopped"})
+            >= max by (job, place) (skein_backup_place_timestamp_seconds{state="following"})
         labels: { severity: page }
         annotations:
-          summary: The following backup of {{ $labels.job }} lacks the writes of over 30 s.
+          summary: The following backup of {{ $labels.job }} to {{ $labels.place }} lacks the writes of over 30 s.
 
       # Nodes forget the time when they restart, so this looks back.
       - alert: SkeinBackupOld

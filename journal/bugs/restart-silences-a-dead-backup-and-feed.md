@@ -1,6 +1,6 @@
 # Restart silences a dead backup and feed
 
-Status: open. A model testing 0.4.0 as users would found it. No fix has been tried.
+Status: fixed. A model testing 0.4.0 as users would found it.
 
 If the nodes restart after a following backup or a named feed has died, no alert says that they are dead.
 
@@ -10,10 +10,18 @@ The backup and the feed are killed, and an operator runs `skein restart`, as for
 
 Cause: the nodes keep `is_backup_following` (crates/server/src/stats/mod.rs) and their readers (`Readers`) only in memory. The rule for SkeinBackupOld looks back for that reason, but these two rules in deploy/alerts.yml do not.
 
-Fix, untried: save that a backup follows and which readers have names, until they are retired. Or let the rules look back, and tell a node that has been told of a stop from one that has heard nothing.
+## Fix
 
-CONTROL=1 leaves out the restart. It needs SKEIN_SOURCE and Prometheus: see user_`kit.py`.
+Each node keeps its named readers and following backups in `readers.note`. It writes that when one starts or stops, and every 10 s while one advances. Orderly stops are kept too, since a node that was down has missed them.
+
+Rules that look back were not built. They could not tell a retired reader from a forgotten one, and would need Prometheus to have outlived the power cut.
+
+A new server knows only the readers that it has heard from. So replacing all servers still ends an alert.
+
+## Cost
+
+One small synced write every 10 s on each node, while there are such readers. A retired feed pages for `keep_changes` again after a restart of a node that still remembered it.
 
 ## Test
 
-`testing/known-bugs/restart-silences-a-dead-backup-and-feed.py` is expected to fail.
+`a_dead_backup_and_a_dead_feed_show_beside_a_live_backup_and_after_a_restart` in `crates/cli/tests/cluster/backup/stalls.rs`.

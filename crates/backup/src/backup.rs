@@ -108,7 +108,7 @@ impl Backup {
     /// Takes one backup. It adds to the last one if it can, unless it `is_full`.
     pub async fn take(&self, is_full: bool) -> Result<Span> {
         let span = self.first_run(is_full).await?.chain.span;
-        report(&self.nodes, span.to_ms, Following::Unchanged).await;
+        report(&self.nodes, &self.place, span.to_ms, Following::Unchanged).await;
         Ok(span)
     }
 
@@ -122,13 +122,13 @@ impl Backup {
         self.source = self.source.named("backup")?;
         // The nodes delete their changes a file at a time, and so keep some for longer.
         self.open_for_ms = 2 * self.nodes.cluster.config.keep_changes.as_millis() as u64;
-        let (nodes, progress, standing) =
-            (self.nodes.clone(), self.progress.clone(), self.standing.subscribe());
+        let (nodes, place, progress, standing) =
+            (self.nodes.clone(), self.place.clone(), self.progress.clone(), self.standing.subscribe());
         let span = tokio::select! {
             span = self.archive_until(is_full, on_restorable, stop) => span?,
-            never = keep_reporting(&nodes, &progress, standing) => never,
+            never = keep_reporting(&nodes, &place, &progress, standing) => never,
         };
-        report(&nodes, span.to_ms, Following::Stopped).await;
+        report(&nodes, &place, span.to_ms, Following::Stopped).await;
         Ok(span)
     }
 
@@ -143,7 +143,7 @@ impl Backup {
             run = self.first_run(is_full) => run?,
             () = &mut stop => bail!("interrupted before this backup could be restored"),
         };
-        report(&self.nodes, run.chain.span.to_ms, Following::Yes).await;
+        report(&self.nodes, &self.place, run.chain.span.to_ms, Following::Yes).await;
         on_restorable(run.chain.span);
         loop {
             let chain = run.chain.clone();

@@ -32,6 +32,8 @@ pub(crate) const AT_ONCE: usize = 16;
 #[derive(Clone)]
 pub struct Place {
     name: Arc<str>,
+    /// Its name for the nodes' metrics.
+    pub(crate) id: Arc<str>,
     store: Arc<dyn ObjectStore>,
     /// Its listings end after so many names, and do not say so.
     #[cfg(test)]
@@ -46,6 +48,23 @@ impl fmt::Display for Place {
 
 fn checksum(name: &str, bytes: &[u8]) -> [u8; 16] {
     xxh3_128_with_seed(bytes, xxh3_64(name.as_bytes())).to_le_bytes()
+}
+
+/// The same however a place is spelt. It ends with a hash that tells it from a folder or a bucket of that name elsewhere.
+fn id_of(name: &str) -> String {
+    let (name, whereabouts) = match std::fs::canonicalize(name) {
+        Ok(path) => {
+            let made = path.metadata().and_then(|folder| folder.created()).ok();
+            let made = made.and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
+            (path.display().to_string(), made.map(|it| it.as_nanos().to_string()))
+        }
+        Err(_) => {
+            let set = |name| std::env::var(name).ok().filter(|value| !value.trim().is_empty());
+            (name.trim_end_matches('/').to_owned(), crate::s3::ENDPOINT_VARIABLES.into_iter().find_map(set))
+        }
+    };
+    let hash = xxh3_64([&*name, &whereabouts.unwrap_or_default()].concat().as_bytes());
+    format!("{name}#{:08x}", hash as u32)
 }
 
 /// The bytes of the object with this name.
@@ -69,6 +88,7 @@ impl Place {
         };
         Ok(Self {
             name: name.into(),
+            id: id_of(name).into(),
             store: open().with_context(|| format!("cannot open {name}"))?,
             #[cfg(test)]
             listed: None,
@@ -86,7 +106,12 @@ impl Place {
 
     #[cfg(test)]
     pub(crate) fn in_memory() -> Self {
-        Self { name: "memory".into(), store: Arc::new(object_store::memory::InMemory::new()), listed: None }
+        Self {
+            name: "memory".into(),
+            id: "memory".into(),
+            store: Arc::new(object_store::memory::InMemory::new()),
+            listed: None,
+        }
     }
 
     #[cfg(test)]

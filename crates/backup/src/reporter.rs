@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::nodes::Nodes;
+use crate::place::Place;
 use crate::progress::{Progress, Time, now_ms};
 
 /// The alert for a following backup allows for several of these.
@@ -29,14 +30,16 @@ pub(crate) enum Following {
 }
 
 /// Nodes that miss it hear of the next.
-pub(crate) async fn report(nodes: &Nodes, to_ms: u64, following: Following) {
+pub(crate) async fn report(nodes: &Nodes, place: &Place, to_ms: u64, following: Following) {
     let query = match following {
         Following::Unchanged => "",
         Following::Yes => "?following=true",
         Following::Stopped => "?following=false",
     };
     let path = &format!("/backup/{}/reaches/{to_ms}{query}", nodes.id());
-    _ = nodes.ask_all(async |mut link| link.post(path, Bytes::new()).await).await;
+    _ = nodes
+        .ask_all(async |mut link| link.post(path, Bytes::copy_from_slice(place.id.as_bytes())).await)
+        .await;
 }
 
 /// How far the runs of a backup are.
@@ -77,6 +80,7 @@ impl Standing {
 /// Runs beside a following backup, so that nothing which holds that up keeps it quiet.
 pub(crate) async fn keep_reporting(
     nodes: &Nodes,
+    place: &Place,
     progress: &Progress,
     mut standing: watch::Receiver<Standing>,
 ) -> ! {
@@ -84,7 +88,7 @@ pub(crate) async fn keep_reporting(
     let mut complained = None;
     loop {
         let saved_ms = standing.borrow().saved_ms;
-        tokio::join!(report(nodes, saved_ms, Following::Yes), sleep(REPORT_EVERY));
+        tokio::join!(report(nodes, place, saved_ms, Following::Yes), sleep(REPORT_EVERY));
         match standing.borrow().complaint(now_ms()) {
             Some(_) if complained.is_some_and(|at: Instant| at.elapsed() < REMIND_EVERY) => {}
             Some(line) => {

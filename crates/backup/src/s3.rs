@@ -14,6 +14,9 @@ use crate::transport::Transport;
 /// So many quick failures take about three minutes. A slow request is repeated for as long as its signature lasts.
 const RETRIES: (usize, Duration) = (30, Duration::from_secs(14 * 60));
 
+/// The first that is set names the store.
+pub(crate) const ENDPOINT_VARIABLES: [&str; 2] = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"];
+
 /// The library would otherwise assume Amazon's address, and ask the network for credentials. So both must be given.
 pub(crate) fn bucket(
     location: &str,
@@ -25,7 +28,7 @@ pub(crate) fn bucket(
     let variable =
         |name| variable(name).map(|value| value.trim().to_owned()).filter(|value| !value.is_empty());
     let needed = |name| variable(name).with_context(|| format!("set {name}"));
-    let endpoint = variable("AWS_ENDPOINT_URL_S3").or(variable("AWS_ENDPOINT_URL"));
+    let endpoint = ENDPOINT_VARIABLES.into_iter().find_map(variable);
     let is_url = |text: &String| {
         text.parse().is_ok_and(|it: hyper::Uri| matches!(it.scheme_str(), Some("http" | "https")))
     };

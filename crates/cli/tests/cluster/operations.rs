@@ -225,13 +225,19 @@ fn the_alerts_use_only_metrics_that_exist() {
         .split(|c: char| !c.is_ascii_alphanumeric() && c != '_')
         .filter(|word| word.starts_with("skein_"));
     for name in names {
-        // These have no series in a sound cluster without readers, only their type. `rollbacks` and `feed` have tests of the series.
-        let line =
-            if ["skein_log_regressed", "skein_waits_for_replica", "skein_feed_lag_seconds"].contains(&name) {
-                format!("\n# TYPE {name} ")
-            } else {
-                format!("\n{name}{{")
-            };
+        // These have no series in a sound cluster without readers, only their type. `rollbacks`, `feed` and `backup` have tests of the series.
+        let line = if [
+            "skein_log_regressed",
+            "skein_waits_for_replica",
+            "skein_feed_lag_seconds",
+            "skein_backup_place_timestamp_seconds",
+        ]
+        .contains(&name)
+        {
+            format!("\n# TYPE {name} ")
+        } else {
+            format!("\n{name}{{")
+        };
         eventually(name, || cluster.local.remote().metrics(cluster.node(&leader)).unwrap().contains(&line));
     }
 }

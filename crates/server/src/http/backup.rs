@@ -21,6 +21,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use super::auth::Restriction;
 use crate::frontend::lower_priority;
 use crate::monitoring::Observer;
+use crate::monitoring::following::Standing;
 use crate::replica_handle::Mail;
 
 const FRAME_BYTES: usize = 4 << 20;
@@ -172,15 +173,17 @@ fn send_piece(
     Ok(())
 }
 
+/// The body names a following backup's place. Nodes of 0.4.0 would not understand a longer query.
 async fn note_backup(
     State(node): State<Arc<Observer>>,
     Path((cluster, unix_ms)): Path<(u64, u64)>,
     RawQuery(query): RawQuery,
+    place: Bytes,
 ) -> Result<(), Failure> {
     check_cluster(&node, cluster)?;
     node.stats.backup_ms.store(unix_ms, Relaxed);
     if let Some(is_following) = query.and_then(|query| query.strip_prefix("following=")?.parse().ok()) {
-        node.stats.is_backup_following.store(is_following, Relaxed);
+        node.readers.note_backup(&place, Standing { reach_ms: unix_ms, is_following });
     }
     Ok(())
 }

@@ -158,9 +158,18 @@ fn encode_readers(encoder: &mut DescriptorEncoder, node: &Observer) -> fmt::Resu
     let backup =
         encoder.encode_descriptor("skein_backup_timestamp_seconds", help, None, MetricType::Gauge)?;
     ConstGauge::new((node.stats.backup_ms.load(Relaxed) / 1_000) as i64).encode(backup)?;
-    let help = "1 from the start of `skein backup --follow` until it is stopped in order.";
+    let backups = node.readers.backups(clock::now());
+    let help = "The Unix time that each following backup reaches. Its state is `following` until it is stopped in order.";
+    let mut places =
+        encoder.encode_descriptor("skein_backup_place_timestamp_seconds", help, None, MetricType::Gauge)?;
+    for (place, standing) in &backups {
+        let state = if standing.is_following { "following" } else { "stopped" };
+        let labels = [("place", place.as_str()), ("state", state)];
+        ConstGauge::new((standing.reach_ms / 1_000) as i64).encode(places.encode_family(&labels)?)?;
+    }
+    let help = "1 from the start of any `skein backup --follow` until it is stopped in order.";
     let following = encoder.encode_descriptor("skein_backup_following", help, None, MetricType::Gauge)?;
-    ConstGauge::new(i64::from(node.stats.is_backup_following.load(Relaxed))).encode(following)?;
+    ConstGauge::new(i64::from(backups.iter().any(|(_, it)| it.is_following))).encode(following)?;
     let help = "How far a feed or a backup was behind when it last asked this node, and the time since.";
     let mut lags = encoder.encode_descriptor("skein_feed_lag_seconds", help, None, MetricType::Gauge)?;
     for (reader, lag_us) in

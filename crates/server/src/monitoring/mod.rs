@@ -5,6 +5,7 @@
 //! into the node's status, and the dashboard's [`overview`] collects the status of every node.
 
 pub(crate) mod files;
+pub(crate) mod following;
 pub(crate) mod isolation;
 mod lead;
 pub(crate) mod monitor;

@@ -37,7 +37,7 @@ pub(crate) struct Observer {
     /// `None` unless it is locked.
     pub keys: Option<Arc<Keys>>,
     pub report: Mutex<MonitorReport>,
-    pub readers: super::readers::Readers,
+    pub readers: Arc<super::readers::Readers>,
 }
 
 /// The result of the monitor's last check.

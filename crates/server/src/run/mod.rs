@@ -29,6 +29,7 @@ use crate::frontend::{self, Frontend, FrontendMail, Frontends, SessionHost};
 use crate::key_counts::KeyCounts;
 use crate::membership::Membership;
 use crate::monitoring::files::FileWatch;
+use crate::monitoring::readers::Readers;
 use crate::monitoring::{Observer, monitor};
 use crate::net::connector::Connector;
 use crate::net::{Links, Peers};
@@ -124,7 +125,7 @@ async fn serve(
         keys: keys.clone(),
         store: Default::default(),
         report: Default::default(),
-        readers: Default::default(),
+        readers: Readers::start(&dir, config.keep_changes),
     });
     host.state.keep_changes_ms.store(config.keep_changes.as_millis() as u64, Relaxed);
     tokio::spawn(reload::on_hangups(observer.clone(), hangups));

@@ -36,8 +36,6 @@ pub(crate) struct Stats {
     pub key_samples: hot_keys::Samples,
     /// The Unix time that a backup has last said it reaches, or 0.
     pub backup_ms: std::sync::atomic::AtomicU64,
-    /// A backup has said that it follows the cluster, and not that it has stopped.
-    pub is_backup_following: AtomicBool,
     /// The event loop adds to these at each inspection, and the monitor moves them to `traces`.
     pub new_traces: Mutex<Vec<skein_protocol::Trace>>,
     pub traces: Mutex<skein_monitoring::traces::Traces>,

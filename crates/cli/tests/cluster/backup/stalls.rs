@@ -4,10 +4,10 @@ use std::fs::{self, File};
 
 use rustix::process::{Pid, Signal, kill_process};
 use skein_check::unix_ms;
-use skein_cluster::Fault;
+use skein_cluster::{ClusterStatus, Fault, Spec};
 
 use super::{Place, Running};
-use crate::harness::{Cluster, eventually, succeeds};
+use crate::harness::{Cluster, eventually, skein, succeeds};
 
 #[test]
 fn a_following_backup_says_that_it_is_behind_while_a_shard_is_down() {
@@ -33,4 +33,33 @@ fn a_following_backup_says_that_it_is_behind_while_a_shard_is_down() {
     kill_process(Pid::from_child(&following.0), Signal::TERM).unwrap();
     assert!(following.0.wait().unwrap().success());
     eventually("the last report", || metric("following") == 0);
+}
+
+#[test]
+fn a_dead_backup_and_a_dead_feed_show_beside_a_live_backup_and_after_a_restart() {
+    let cluster = Cluster::start_like(Spec { replicas: Some(1), ..Spec::default() }, 1);
+    let [near, far] = [(); 2].map(|()| Place::folder());
+    let (mut live, dead) = (near.follow(&cluster), far.follow(&cluster));
+    let feed = Running(skein(cluster.local.dir(), "feed").args(["--name", "mailer"]).spawn().unwrap());
+    let reach_s = |place: &Place, state: &str| {
+        let is_it = |labels: &str| labels.contains(&place.name) && labels.contains(state);
+        cluster.metric("s0a", "skein_backup_place_timestamp_seconds", is_it)
+    };
+    let is_noted = |words: &str| {
+        let note = fs::read(cluster.local.data_dir("s0a").join("readers.note")).unwrap_or_default();
+        String::from_utf8_lossy(&note).contains(words)
+    };
+    eventually("a note of both", || is_noted("mailer") && is_noted(&far.name));
+    drop((dead, feed));
+    let died_s = unix_ms() / 1_000;
+    eventually("a later report", || reach_s(&near, "following") > died_s);
+    kill_process(Pid::from_child(&live.0), Signal::TERM).unwrap();
+    assert!(live.0.wait().unwrap().success());
+    eventually("a note of the stop", || is_noted("false"));
+
+    [Fault::Kill, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, "s0a"));
+    cluster.wait_until(ClusterStatus::is_serving);
+    assert!((1..=died_s).contains(&reach_s(&far, "following")));
+    assert!(reach_s(&near, "stopped") > died_s && reach_s(&near, "following") == 0);
+    assert!(cluster.get("s0a", "/metrics").1.contains("reader=\"mailer\""));
 }
