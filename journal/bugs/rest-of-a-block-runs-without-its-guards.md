@@ -12,7 +12,7 @@ The interpreter forgot a `ONCE` or a `REQUIRE` that stood outside a block.
 
 ## Fix
 
-After one, every command gets an error until `EXEC`, `DISCARD` or `RESET`. No server can see a replay that begins behind the last guard, so the manual tells Lettuce's users to turn replay off.
+After one, every command gets an error until `EXEC`, `DISCARD` or `RESET`. A replay that began behind the last guard was [fixed later](lettuce-replays-behind-its-guard.md).
 
 ## Test
 

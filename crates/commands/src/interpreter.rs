@@ -168,6 +168,12 @@ impl Interpreter {
         self.block.is_none() && self.tag.is_none() && !self.lacks_multi
     }
 
+    /// Whether a block is open, and the client's library has a name that begins so.
+    #[inline]
+    pub fn has_block_of(&self, library: &str) -> bool {
+        self.client.library.as_ref().is_some_and(|it| it[0].starts_with(library)) && self.block.is_some()
+    }
+
     pub fn row(&self) -> SessionRow {
         let Client { id, name, library, protocol, .. } = &self.client;
         SessionRow {

@@ -23,6 +23,7 @@ mod waiting;
 mod warming;
 mod watches;
 mod window;
+mod withheld;
 mod witnessed;
 
 use std::fmt::Display;
@@ -36,6 +37,7 @@ pub use self::patience::Patience;
 use self::pipeline::Pipeline;
 pub use self::scripts::SlowScript;
 use self::scripts::{Need, Scripts};
+use self::withheld::Withheld;
 use crate::NodeInfo;
 use crate::audit::Caller;
 use crate::error::Error;
@@ -147,6 +149,7 @@ pub struct Session {
     async_topology_queries: usize,
     last_id: RequestId,
     output: Buffer,
+    withheld: Withheld,
     /// A request or an `ASYNC` unit has been answered since the output was last written in full.
     has_answer: bool,
     phase: Phase,
@@ -171,6 +174,7 @@ impl Session {
             async_topology_queries: 0,
             last_id: RequestId(0),
             output: Buffer::default(),
+            withheld: Withheld::default(),
             has_answer: false,
             phase: Phase::Open,
             has_read_a_request: false,
@@ -280,7 +284,8 @@ impl Session {
 
     /// Roughly the memory held for unparsed input, an open block, watches, pending requests and unread output.
     pub fn buffered_bytes(&self) -> usize {
-        let preparing = self.interpreter.size_bytes() + self.pipeline.watched_bytes();
+        let preparing =
+            self.interpreter.size_bytes() + self.withheld.size_bytes() + self.pipeline.watched_bytes();
         self.reader.buffered_bytes() + preparing + self.pending_bytes() + self.output().len()
     }
 
@@ -550,16 +555,16 @@ impl Session {
         match (work, tag) {
             (Work::Drop, _) => self.disconnect(),
             (work, Some(tag)) => return self.start_async(work, tag, protocol),
+            (work, None) if self.withheld.takes(&work, &self.interpreter) => {}
             (work, None) => {
                 if matches!(work, Work::Quit(_)) {
                     self.phase = Phase::Finishing;
                 }
-                self.pipeline.push(
-                    (self.interpreter.last_command, work),
-                    protocol,
-                    self.reader.stamp_us(),
-                    &mut self.output,
-                );
+                let (command, stamp_us) = (self.interpreter.last_command, self.reader.stamp_us());
+                if let Some(replies) = self.withheld.release() {
+                    self.pipeline.push((command, replies), protocol, stamp_us, &mut self.output);
+                }
+                self.pipeline.push((command, work), protocol, stamp_us, &mut self.output);
             }
         }
         None
