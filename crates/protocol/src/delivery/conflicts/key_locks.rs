@@ -30,9 +30,19 @@ pub(super) struct KeyLocks {
     pub waiting: u32,
     /// The cross-shard writers that were recently delivered at this key.
     pub delivered: RecentCount,
+    /// That of the key which was last claimed here.
+    hash: u32,
 }
 
 impl KeyLocks {
+    /// A key with this hash is being claimed. A row is reused, and what was learned of its last key does not hold for the next.
+    #[inline]
+    pub fn serve_key(&mut self, hash: u32) {
+        if std::mem::replace(&mut self.hash, hash) != hash {
+            (self.late_votes_until_us, self.delivered) = Default::default();
+        }
+    }
+
     /// Whether the queue is over `times` its limit. Reads and adds proceed in batches, unless the adds are
     /// `near_a_bound`.
     pub fn is_too_long(

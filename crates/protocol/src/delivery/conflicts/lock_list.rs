@@ -23,6 +23,10 @@ pub(super) struct LockList {
 }
 
 impl LockList {
+    pub fn len(&self) -> usize {
+        self.many.as_ref().map_or(self.few.len(), |many| many.len())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.few.is_empty() && self.many.is_none()
     }

@@ -65,13 +65,20 @@ impl Conflicts {
             || (!self.flushes.is_empty() && self.flushes.locks().any(|flush| self.has_voted(flush)))
     }
 
-    /// The floor of the key's next writer, if that involves no other shard and waits only for transactions that have
-    /// read the key. Such a key is being read and then checked, and a check of the present value would fail.
+    /// The floor of the key's next writer, if that involves no other shard, and waits for nothing but readers of the key, of which
+    /// some are transactions. Such a key is being read and then checked, and a check of the present value would fail.
     fn imminent_writer(&self, row: RowId) -> Option<u64> {
-        let writer = &self.locks[self.queues.get(row)?.writers.locks().next()?];
-        let blocker = &self.locks[writer.blocker.filter(|blocker| blocker.row == Some(row))?.lock];
-        (!writer.is_cross_shard && blocker.owner != Owner::Reads && blocker.claim(row) == Some(&Claim::Read))
-            .then_some(writer.floor.counter)
+        let queue = self.queues.get(row)?;
+        let writer = &self.locks[queue.writers.locks().next()?];
+        let is_next = match writer.blocker {
+            Some(blocker) => {
+                blocker.row == Some(row) && self.locks[blocker.lock].claim(row) == Some(&Claim::Read)
+            }
+            // One reader has left and it has yet to find the next, or it votes late.
+            None => !writer.is_script && !writer.is_delivered,
+        };
+        let is_checked = queue.readers.len() > queue.waiting_reads as usize;
+        (is_next && is_checked && !writer.is_cross_shard).then_some(writer.floor.counter)
     }
 
     /// The highest timestamp counter among the votes and floors of the writers that delay reads of these keys.
