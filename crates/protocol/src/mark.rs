@@ -205,6 +205,8 @@ marks! {
     Narrowed,
     /// A delegate narrowed its window for a key of which a leader had complained.
     KeyWindowNarrowed,
+    /// A leader's log stood still, and its windows stopped counting the attempts in flight.
+    WrittenOff,
     /// A replica began to suspect a shard's leader.
     Suspected,
     /// A decider's last run had other steps for another shard, which the outcome carries.

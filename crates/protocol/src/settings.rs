@@ -133,6 +133,9 @@ impl PacketBudget {
     }
 }
 
+/// This is about ten times what a step of a sweep takes.
+const REST_PER_STEP_US: u64 = 2;
+
 /// The timers. Wrong values cost time, never a right answer. `group/lead/rounds.rs` shows how the first three work together.
 #[derive(Clone, Debug)]
 pub struct Timing {
@@ -168,7 +171,7 @@ pub struct Timing {
     pub patience_us: u64,
     /// A request's deadline: how long after its arrival it may still wait or be tried again, before it is refused.
     pub refuse_us: u64,
-    /// How often waiting transactions are checked for timeouts.
+    /// How often waiting transactions are checked for timeouts, unless there are thousands.
     pub sweep_us: u64,
     /// How often ended transactions are forgotten, unless `forget_batch` of them accumulate sooner.
     pub forget_us: u64,
@@ -213,6 +216,12 @@ impl Timing {
     /// How long requests are held for a shard that does not answer, before they are refused at once.
     pub(crate) fn failover_us(&self) -> u64 {
         self.refuse_us / 2
+    }
+
+    /// The time until the next sweep, if one has taken so many [steps](crate::Replica::steps). A sweep visits all that is overdue, so at
+    /// the usual interval those of a backlog would leave no time to work it off.
+    pub(crate) fn rest_after_sweep_us(&self, steps: u64) -> u64 {
+        (steps * REST_PER_STEP_US).min(self.patience_us).max(self.sweep_us)
     }
 
     /// How often a script that waits for its turn asks again.

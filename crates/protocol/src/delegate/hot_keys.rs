@@ -49,6 +49,8 @@ pub(super) enum Class {
 #[derive(Clone, Debug, Default)]
 pub(super) struct HotKeys {
     windows: Map<KeyClass, KeyWindow>,
+    /// The keys of those. Most requests have none, and this shows it without working out their classes.
+    keys: Map<Key, ()>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -130,7 +132,9 @@ impl HotKeys {
         has_queue: impl Fn(&KeyClass) -> bool,
         cx: &Context,
     ) -> Result<Vec<KeyClass>, KeyClass> {
-        if self.windows.is_empty() {
+        let is_hot =
+            |part: &Part| part.flushes() || part.claimed_keys().any(|key| self.keys.contains_key(key));
+        if self.windows.is_empty() || !job.parts.iter().any(|(_, part)| is_hot(part)) {
             return Ok(Vec::new());
         }
         let all = job.parts.iter().flat_map(|(_, part)| job.key_classes(part));
@@ -219,6 +223,7 @@ impl HotKeys {
     }
 
     fn congest(&mut self, id: KeyClass, cx: &Context) -> &mut KeyWindow {
+        self.keys.insert(id.0.clone(), ());
         let window =
             self.windows.entry(id).or_insert(KeyWindow { size: INITIAL_SIZE, ..KeyWindow::default() });
         window.congested_us = cx.now_us;
@@ -227,11 +232,15 @@ impl HotKeys {
 
     /// Drops the windows of keys that have cooled. One with a queue stays, or all of that would go out at once.
     pub fn sweep(&mut self, has_queue: impl Fn(&KeyClass) -> bool, cx: &mut Context) {
-        cx.count_steps(self.windows.len());
+        let count = self.windows.len();
+        cx.count_steps(count);
         self.windows.retain(|id, window| {
             window.reserved *= u32::from(cx.now_us < window.reserved_until_us);
             cx.now_us - window.congested_us <= cx.timing.refuse_us || has_queue(id)
         });
+        if self.windows.len() < count {
+            self.keys = self.windows.keys().map(|(key, _)| (key.clone(), ())).collect();
+        }
     }
 }
 

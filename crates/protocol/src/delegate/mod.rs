@@ -12,6 +12,7 @@ mod direct;
 mod fates;
 mod full_shards;
 mod hot_keys;
+mod log_stalls;
 mod optimistic;
 mod outcomes;
 mod outdated;
@@ -37,6 +38,7 @@ use smallvec::SmallVec;
 use self::continuations::{Postponed, Reaping, Requester};
 use self::direct::Direct;
 use self::hot_keys::{HotKeys, KeyClass};
+use self::log_stalls::LogStalls;
 use self::optimistic::{BusyKeys, Optimistic, Watermarks};
 use self::quotas::{Footprint, Quotas};
 use self::shard_windows::ShardWindows;
@@ -46,8 +48,8 @@ use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
 use crate::routing::Directory;
 use crate::time::{Backoff, most_urgent};
 use crate::{
-    Decision, Destinations, Effect, Mark, OriginTag, Pending, Prepared, PreparedPart, Refusal, Request,
-    Ticket, TimeLimit, TxnId, WaitReason,
+    Decision, Destinations, Effect, Index, Mark, OriginTag, Pending, Prepared, PreparedPart, Refusal,
+    Request, Ticket, TimeLimit, TxnId, WaitReason,
 };
 
 /// An incarnation's first sequence number is the time in microseconds, rounded down to this. No restart is as quick.
@@ -75,6 +77,7 @@ pub(crate) struct Delegate {
     pub watermarks: Watermarks,
     busy_keys: BusyKeys,
     windows: ShardWindows,
+    log_stalls: LogStalls,
     hot_keys: HotKeys,
     resends: resends::Resends,
     queues: Queues,
@@ -117,6 +120,8 @@ struct Job {
     /// See [`Prepared::set_guards_lapse`].
     guards_lapse_us: Option<u64>,
     footprint: Footprint,
+    /// How often the windows had [written off](log_stalls) their attempts when its latest was sent.
+    write_offs: u32,
     /// No other command of its client waits behind it.
     is_last: bool,
     is_witnessed: bool,
@@ -209,6 +214,7 @@ impl Job {
             write_deadline,
             guards_lapse_us: request.guards_lapse_us,
             footprint,
+            write_offs: 0,
             is_last,
             is_witnessed: request.is_witnessed && request.script_run.is_none(),
             optimistic: None,
@@ -408,6 +414,7 @@ impl Delegate {
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Prepared, directory: &mut Directory, cx: &mut Context) {
+        self.log_stalls.on_request(&request, cx);
         let is_resent = request.age_us.is_some_and(|age_us| self.resends.is_resent(age_us, cx));
         let mut job = Job { is_resent, ..Job::new(Requester::Client(ticket), request, cx) };
         let is_malformed = job.parts.iter().any(|(_, part)| part.is_malformed());
@@ -454,7 +461,7 @@ impl Delegate {
                 cx.monotonic_us,
             );
         }
-        self.windows.on_sent(&job, cx);
+        self.windows.on_sent(&mut job, cx);
         if job.shards().any(|shard| shard == cx.me.shard) {
             cx.note_bulk(job.footprint.bulk_bytes());
         }
@@ -566,7 +573,11 @@ impl Delegate {
         }
     }
 
-    pub fn sweep(&mut self, directory: &mut Directory, cx: &mut Context) {
+    /// If this node leads, and some blocks wait to be committed, the log is `stuck_at` the one before those.
+    pub fn sweep(&mut self, stuck_at: Option<Index>, directory: &mut Directory, cx: &mut Context) {
+        if self.log_stalls.look(stuck_at, cx) {
+            self.windows.write_off(cx);
+        }
         self.sweep_direct(directory, cx);
         self.sweep_attempts(directory, cx);
         self.hot_keys.sweep(|id| self.queues.has_any_for(id), cx);

@@ -11,6 +11,8 @@
 //! - Under total order even one attempt from each node can be too many. Then the node **pauses** between attempts, and
 //!   the window does not grow with answers.
 //!
+//! While this node leads and its log stands still, the attempts in flight are [written off](super::log_stalls).
+//!
 //! An attempt counts once for each of its shards, because a leader exchanges messages with all the others. One that
 //! waits for a failed shard stops counting, or it would keep its other shards' windows shut. Bulky requests also have a
 //! fixed window in bytes, because small requests and acks share their links.
@@ -49,12 +51,15 @@ pub(super) struct ShardWindows {
     /// By shard. Only those that have been used lately have one.
     shards: Vec<Option<ShardWindow>>,
     review_us: u64,
+    write_offs: u32,
 }
 
 #[derive(Clone, Debug, Default)]
 struct ShardWindow {
     size: usize,
     in_flight: usize,
+    /// What else is in flight, but has been [written off](super::log_stalls).
+    written_off: usize,
     /// Requests that are late anyway may go while no more than this is in flight.
     spare: usize,
     small_bytes: usize,
@@ -173,7 +178,9 @@ impl ShardWindows {
         self.get(shard).is_some_and(|window| window.size <= least_size(cx))
     }
 
-    pub fn on_sent(&mut self, job @ Job { footprint, .. }: &Job, cx: &Context) {
+    pub fn on_sent(&mut self, job: &mut Job, cx: &Context) {
+        job.write_offs = self.write_offs;
+        let footprint = job.footprint;
         for at in job.shards().map(usize::from) {
             if at >= self.shards.len() {
                 self.shards.resize(at + 1, None);
@@ -194,12 +201,27 @@ impl ShardWindows {
 
     /// An attempt that was refused, or given up, is no `sample`.
     pub fn on_ended(&mut self, job @ Job { footprint, .. }: &Job, sample: Option<Sample>, cx: &Context) {
+        let counts = job.write_offs == self.write_offs;
         for shard in job.shards() {
             let window = self.in_use(shard);
-            window.in_flight -= footprint.width;
-            window.small_bytes -= footprint.small_bytes();
             window.bulk_bytes -= footprint.bulk_bytes();
-            sample.into_iter().for_each(|sample| window.measure(sample, footprint.width, cx));
+            if counts {
+                window.in_flight -= footprint.width;
+                window.small_bytes -= footprint.small_bytes();
+                sample.into_iter().for_each(|sample| window.measure(sample, footprint.width, cx));
+            } else {
+                window.written_off -= footprint.width;
+            }
+        }
+    }
+
+    /// Stops counting all that is in flight, apart from the bytes of bulky requests.
+    pub fn write_off(&mut self, cx: &mut Context) {
+        cx.mark(Mark::WrittenOff);
+        self.write_offs = self.write_offs.wrapping_add(1);
+        for window in self.shards.iter_mut().flatten() {
+            window.written_off += std::mem::take(&mut window.in_flight);
+            (window.small_bytes, window.sized_us) = (0, cx.now_us);
         }
     }
 
@@ -230,7 +252,7 @@ impl ShardWindows {
             window.peak = window.in_flight.max(window.peak - window.peak.div_ceil(16));
             window.base_us =
                 window.base_us.map(|base_us| (base_us + base_us / 64).min(2 * cx.timing.retry_us));
-            if window.peak == 0 && !has_queue(shard) {
+            if window.peak + window.written_off == 0 && !has_queue(shard) {
                 *slot = None;
             }
         }

@@ -111,7 +111,7 @@ impl Rig {
         for _ in 0..ms {
             self.cx.now_us += MS;
             (0..SHARDS).for_each(|shard| self.directory.saw_leading(NodeId { shard, replica: 0 }, &self.cx));
-            self.delegate.sweep(&mut self.directory, &mut self.cx);
+            self.delegate.sweep(None, &mut self.directory, &mut self.cx);
             self.delegate.advance(&mut self.directory, &mut self.cx);
         }
     }

@@ -458,10 +458,11 @@ impl Replica {
 
     pub(super) fn sweep(&mut self, store: &impl View) {
         let Self { cx, learner, directory, .. } = self;
-        self.sweep_us = cx.now_us + cx.timing.sweep_us;
+        let steps_before = cx.steps;
         cx.send_overdue();
         directory.sweep(cx);
-        self.delegate.sweep(directory, cx);
+        let (commit, tail) = (self.group.commit(), self.group.log().tail().index);
+        self.delegate.sweep((self.scheduler.is_some() && commit < tail).then_some(commit), directory, cx);
         if cx.now_us >= self.tidy_us {
             self.tidy_us = cx.now_us + cx.timing.quorum_us;
             learner.tidy(cx);
@@ -470,6 +471,7 @@ impl Replica {
         if let Some(scheduler) = &mut self.scheduler {
             scheduler.sweep(store, &mut env_of!(self));
         }
+        self.sweep_us = self.cx.now_us + self.cx.timing.rest_after_sweep_us(self.cx.steps - steps_before);
     }
 }
 

@@ -56,7 +56,20 @@ impl Conflicts {
             let mut escrow = Escrow::new(overlay.record(row, store)?);
             escrow.admit(own).then_some(escrow)
         };
-        let (locks, mut escrow) = (self.in_doubt.get(&row)?, escrow());
+        let (locks, queue) = (self.in_doubt.get(&row)?, &self.queues[row]);
+        // A stall leaves hundreds in doubt at a key that all read or add to.
+        let passes_all = queue.writers.is_empty()
+            && match (claim, &queue.totals) {
+                (Claim::Read, _) => queue.counters.is_empty(),
+                (Claim::Count(own), Some(totals)) if queue.readers.is_empty() => {
+                    overlay.record(row, store).is_some_and(|record| totals.is_clear_with(Some(own), record))
+                }
+                _ => false,
+            };
+        if passes_all {
+            return None;
+        }
+        let mut escrow = escrow();
         let mut locks = locks.iter().take(MAX_SUMMED_COUNTERS).map(|&id| &self.locks[id]);
         let blocks = |lock: &&Lock| match (lock.claim(row), &mut escrow) {
             (Some(Claim::Read), _) => *claim != Claim::Read,

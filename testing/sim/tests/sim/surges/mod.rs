@@ -1,5 +1,7 @@
 //! More requests than a leader's processor can take, from clients that read and then write.
 
+mod bookings;
+
 use skein_sim::world::Conditions;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
