@@ -23,6 +23,7 @@
 //! backup needs. A [`Feed`] turns that into [`Event`]s. On a locked cluster the user needs the role `backup` or `admin`.
 
 mod dating;
+mod doubts;
 mod error;
 mod event;
 mod hand_over;

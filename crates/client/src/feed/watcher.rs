@@ -9,6 +9,7 @@ use skein_changes::{ENOUGH_BYTES, Frame, Sign, Want};
 use skein_data::ShardId;
 use tokio::time::Instant;
 
+use super::doubts::latest_doubt;
 use super::error::FeedError;
 use super::nodes::Nodes;
 use super::replicas::{POLL_EVERY, Replicas, STALLED_AFTER};
@@ -29,12 +30,14 @@ pub(super) struct Watcher {
     /// When it did that, or turned to another replica.
     turned: Instant,
     reason: String,
+    /// The [latest doubt](latest_doubt), if that has been asked for since it last got further.
+    doubt: Option<u64>,
 }
 
 impl Watcher {
     pub fn new(nodes: Arc<Nodes>, name: Arc<str>, shard: ShardId) -> Self {
         let (replicas, now) = (Replicas::new(nodes.clone(), shard), Instant::now());
-        Self { replicas, nodes, name, due: now, heard: now, turned: now, reason: String::new() }
+        Self { replicas, nodes, name, due: now, heard: now, turned: now, reason: String::new(), doubt: None }
     }
 
     /// Why it has got no further for some seconds, if that is so.
@@ -59,6 +62,7 @@ impl Watcher {
                 signs.extend(frames.into_iter().map(Sign::Frame));
                 if has_news {
                     (self.heard, self.turned, self.replicas.failures) = (Instant::now(), Instant::now(), 0);
+                    self.doubt = None;
                 } else if directory.is_removed(shard) {
                     signs.push(Sign::End);
                 } else if self.turned.elapsed() > STALLED_AFTER || !status.is_success() {
@@ -74,8 +78,25 @@ impl Watcher {
         }
         // A node that takes it for an owner may have heard of the very flip that has been lost.
         let is_silent = self.heard.elapsed() > SILENT_AFTER && !directory.owners.contains(&shard);
-        signs.extend(is_silent.then_some(Sign::Silence));
+        if is_silent && self.may_be_passed(want.above).await {
+            signs.push(Sign::Silence);
+        }
         Ok(signs)
+    }
+
+    /// Whether no shard can have lost a move to this one, which has been heard up to the counter `above`.
+    async fn may_be_passed(&mut self, above: u64) -> bool {
+        if self.doubt.is_none() {
+            self.doubt = latest_doubt(&self.nodes).await;
+            self.due = Instant::now() + STALLED_AFTER;
+        }
+        let may_have_lost = self.doubt.is_some_and(|clock| clock > 0 && clock >= above);
+        if may_have_lost {
+            self.reason =
+                "it is down, and a shard that has rebooted may have lost a move to it; start or remove it"
+                    .into();
+        }
+        self.doubt.is_some() && !may_have_lost
     }
 
     async fn turn(&mut self, reason: String) {

@@ -90,6 +90,8 @@ pub(crate) struct Group {
     boot_id: BootId,
     /// The round of the fence with which this replica recovered.
     incarnation: Option<u32>,
+    /// See [`Status::doubted_clock`](crate::Status::doubted_clock).
+    pub doubted_clock: u64,
     pub handover: Handover,
     /// From an unsafe recovery until the shard has a leader, or this replica another process.
     unsafe_recovery: Option<UnsafeRecovery>,
@@ -142,6 +144,7 @@ impl Group {
             snapshot_source: None,
             boot_id: nonce,
             incarnation: None,
+            doubted_clock: 0,
             handover: Handover::new(cx),
             unsafe_recovery: None,
             confirmation: Confirmation::default(),

@@ -428,6 +428,7 @@ impl Replica {
             former_origin: self.group.saved().former_origin,
             complete: self.group.is_complete(),
             rollback_tolerance: self.cx.settings.rollback_tolerance,
+            doubted_clock: self.group.doubted_clock,
             disk_loss: self.group.disk_loss(),
             regressions: self.learner.logs.recent(&self.cx),
             regression_count: self.learner.logs.count(),

@@ -36,7 +36,7 @@ type Failure = (StatusCode, &'static str);
 
 pub(super) fn routes() -> Router<Arc<Observer>> {
     Router::new()
-        .route("/changes", get(async |State(node): State<Arc<Observer>>| encoded(&directory(&node))))
+        .route("/changes", get(directory_and_doubt))
         .route("/changes/{cluster}/{shard}/tick/{at_least}", post(tick))
         .route("/changes/{cluster}/{shard}/mark/{shards}", post(mark))
         .route("/changes/{cluster}/{shard}/read/{above}/{after}/{at_least}/{reader}/{position}", get(read))
@@ -49,6 +49,11 @@ pub(super) fn routes() -> Router<Arc<Observer>> {
 
 fn encoded(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data can be encoded")
+}
+
+/// Readers of 0.4.0 pass over what follows the directory.
+async fn directory_and_doubt(State(node): State<Arc<Observer>>) -> Vec<u8> {
+    encoded(&(directory(&node), node.review_doubt()))
 }
 
 fn directory(node: &Observer) -> Directory {

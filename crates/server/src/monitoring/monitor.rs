@@ -81,6 +81,7 @@ pub(crate) async fn run(node: Arc<Observer>, files: FileWatch) {
 impl Monitor {
     async fn round(&mut self, inspection: &Inspection, stalled: bool) {
         self.collect_traces();
+        self.node.review_doubt();
         self.files.refresh().await;
         let follower = |lag: &skein_protocol::Lag| Follower {
             id: self.node.membership.config_of(lag.node).id,

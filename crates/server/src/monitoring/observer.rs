@@ -66,6 +66,14 @@ impl Observer {
     /// A peer that takes longer over a handshake counts as unreached.
     pub const LINK_TIMEOUT: Duration = Duration::from_millis(400);
 
+    /// The latest [doubt](skein_protocol::Status::doubted_clock) of this process or an earlier one. `None` until the replica has recovered.
+    pub fn review_doubt(&self) -> Option<u64> {
+        let stats = self.stats.loop_stats.lock();
+        let status = stats.status.as_ref()?;
+        Some(self.readers.note_doubt(status.doubted_clock))
+            .filter(|_| status.role != skein_protocol::Role::Recovering)
+    }
+
     /// The node's current status, and then which peers it cannot connect to.
     pub async fn status_with_links(&self) -> NodeStatus {
         let (status, me) = (self.status(), self.membership.me);

@@ -1,9 +1,11 @@
 //! What a node remembers of those who read its changes: how far they have come, and when it last asked for a tick.
 //!
-//! Named readers and following backups are kept in a note, for a dead one must still raise its alert after a restart.
+//! Named readers and following backups are kept in a note, for a dead one must still raise its alert after a restart. So is the latest doubt about
+//! the shard's log, which a reader must hear of however often the node has restarted since.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -41,6 +43,7 @@ pub(crate) struct Readers {
     /// When a tick was last asked for, and for which clock.
     ticked: Mutex<(u64, u64)>,
     backups: Mutex<Backups>,
+    doubted_clock: AtomicU64,
     has_news: Notify,
 }
 
@@ -48,6 +51,8 @@ pub(crate) struct Readers {
 struct Note {
     positions: BTreeMap<String, u64>,
     backups: Backups,
+    #[serde(default)]
+    doubted_clock: u64,
 }
 
 impl Readers {
@@ -61,11 +66,16 @@ impl Readers {
     /// Those of an earlier process. Their silence counts from now.
     fn recall(dir: &DataDir, now: Now) -> Self {
         let note = dir.note(NOTE).and_then(|text| serde_json::from_str(&text).ok());
-        let Note { positions, backups } = note.unwrap_or_default();
+        let Note { positions, backups, doubted_clock } = note.unwrap_or_default();
         let recent =
             positions.into_iter().filter(|&(_, it)| now.wall_us.saturating_sub(it) < RECALLED_FOR_US);
         let seen = BTreeMap::from_iter(recent.map(|(name, position)| (name, (position, now.monotonic_us))));
-        Self { seen: seen.into(), backups: backups.into(), ..Self::default() }
+        Self {
+            seen: seen.into(),
+            backups: backups.into(),
+            doubted_clock: doubted_clock.into(),
+            ..Self::default()
+        }
     }
 
     fn keep_saving(self: Arc<Self>, dir: DataDir, keep_us: u64) {
@@ -89,7 +99,20 @@ impl Readers {
     fn to_note(&self, keep_us: u64) -> Note {
         let mut positions = self.positions(keep_us, crate::clock::monotonic_us());
         positions.remove(UNNAMED);
-        Note { positions, backups: self.backups.lock().clone() }
+        Note {
+            positions,
+            backups: self.backups.lock().clone(),
+            doubted_clock: self.doubted_clock.load(Relaxed),
+        }
+    }
+
+    /// Takes in this process's [doubt](skein_protocol::Status::doubted_clock), and returns the latest of any.
+    pub fn note_doubt(&self, clock: u64) -> u64 {
+        let earlier = self.doubted_clock.fetch_max(clock, Relaxed);
+        if clock > earlier {
+            self.has_news.notify_one();
+        }
+        clock.max(earlier)
     }
 
     pub fn note_backup(&self, place: &[u8], standing: Standing) {

@@ -4,6 +4,9 @@ use super::*;
 
 const SECOND: [&str; 3] = ["s1a", "s1b", "s1c"];
 
+/// How long a feed usually waits for a shard without slots.
+const PASSES_AFTER: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// The feed from `cursor` must show just these transactions, and then end with the error of a rollback.
 #[track_caller]
 fn until_it_fails(cluster: &Cluster, cursor: &str, whole: &[Value]) {
@@ -99,9 +102,7 @@ fn the_feed_passes_over_no_write_to_a_new_shard_that_has_passed_the_slots_of_a_l
     until_it_fails(&cluster, &cursor, &[]);
 }
 
-/// An open bug: `journal/bugs/feed-misses-the-target-of-a-lost-move.md`.
 #[test]
-#[should_panic(expected = "the feed should have ended")]
 fn the_feed_passes_over_no_write_to_the_target_of_a_lost_move_that_is_down() {
     const FIRST: [&str; 3] = ["s0a", "s0b", "s0c"];
     let mut cluster = Cluster::start(1);
@@ -122,6 +123,23 @@ fn the_feed_passes_over_no_write_to_the_target_of_a_lost_move_that_is_down() {
     }
     FIRST.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
     eventually("a write", || cluster.ask("s0a", &["SET seat later"]) == ok());
+    // A feed from now on has no need of the target.
+    let mut anew = Lines::start(&cluster);
+    overwrite(&cluster, "seat");
+    assert_eq!(anew.transaction(), json!([set("seat", "last")]));
+
+    // The doubt outlasts restarts that are beyond any.
+    let has_note = |id: &&str| cluster.local.data_dir(id).join("readers.note").exists();
+    eventually("a majority's notes", || FIRST.into_iter().filter(has_note).count() >= 2);
+    for id in FIRST {
+        [Fault::Kill, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, id));
+        eventually("a write", || cluster.ask(id, &["SET seat later"]) == ok());
+    }
+    let (feed, end) = (Lines::resume(&cluster, &cursor), Instant::now() + 3 * PASSES_AFTER);
+    while let Ok(line) = feed.lines.recv_timeout(end.saturating_duration_since(Instant::now())) {
+        assert!(line.contains(r#""changes":[]"#), "the feed should wait, but shows {line}");
+    }
+    SECOND.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
     until_it_fails(&cluster, &cursor, &[]);
 }
 

@@ -141,6 +141,9 @@ impl Group {
         if self.unsafe_recovery.is_none() && census.is_sufficient(cx.settings.rollback_tolerance) {
             self.hard.lineage.recovered = self.hard.epochs.of(cx.me);
         }
+        if !census.is_sufficient_however_many_are_old() {
+            self.doubted_clock = self.hard.clock;
+        }
         self.incarnation = Some(incarnation);
         let mut follower = Follower::new(cx);
         // With a head start the first replica leads a new shard, so the config decides where leaders begin.
