@@ -38,7 +38,7 @@ fn a_store_with_more_tables_than_open_files_works_and_merges_the_tiny_ones() {
     for (from, to) in [(0, 15), (15, 63), (63, 63)] {
         let (report, reports) = mpsc::channel();
         let Loaded { reader, mut writer, .. } =
-            dir.load(0, move |outcome| drop(report.send(outcome))).unwrap();
+            dir.load(64 << 20, move |outcome| drop(report.send(outcome))).unwrap();
         check(&reader, from);
         for round in from..to {
             writer.write(Database::all().map(|database| row(database, round)).collect());
