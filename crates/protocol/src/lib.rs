@@ -76,4 +76,5 @@ pub use time::Now;
 pub use time::clock_skew::MAX_CLOCK_SKEW_US;
 pub use time::fixed_pace::FixedPace;
 pub use time::machine_load::MachineLoad;
+pub use time::pacing::Awaited;
 pub use transfer_reason::TransferReason;

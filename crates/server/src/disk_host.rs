@@ -18,6 +18,7 @@ use crate::replica_handle::{Mail, ReplicaHandle};
 use crate::shutdown::Shutdown;
 use crate::stats::Stats;
 use crate::steal_meter::StealMeter;
+use crate::worker::Call;
 
 pub(crate) struct DiskHost {
     pub connector: Arc<Connector>,
@@ -78,7 +79,11 @@ impl Host for DiskHost {
         if let (Event::Saved(receipt), Some(steal)) = (&mut event, &self.steal) {
             receipt.stolen_permille = steal.lock().permille(clock::monotonic_us());
         }
+        let is_receipt = matches!(event, Event::Saved(_));
         self.replica.mailbox.post(Mail::Disk(event));
+        if is_receipt {
+            self.replica.mailbox.call(Call::Save);
+        }
     }
 
     fn admit(&self, requests: Vec<(Ticket, Prepared)>) {

@@ -9,7 +9,7 @@ use std::ops::DerefMut;
 use skein_data::View;
 
 use super::{Command, Input, Replica};
-use crate::{Admission, Effect, Index, MachineLoad, Now, Refusal};
+use crate::{Admission, Awaited, Effect, Index, MachineLoad, Now, Refusal};
 
 /// What the host has read as a turn begins.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +31,10 @@ pub struct TurnEnd {
     pub wake_us: u64,
     /// How long the host's threads should let pass between the starts of two turns, so that their input gathers.
     pub batching_delay_us: u64,
+    /// The input that does not wait for that.
+    pub awaited: Awaited,
+    /// Whether a majority has just confirmed a round. The answers of this turn are then a batch already, and should wait for no other.
+    pub ends_round: bool,
     /// Whether it has more work than a lone client gives, so that waiting could pay.
     pub has_batches: bool,
     /// Whether it is also due as soon as the store has applied more. The host should then hurry the store.
@@ -65,7 +69,11 @@ pub fn take_turn<A: DerefMut<Target = Admission>>(
 
     replica.cx.pacing.on_machine_load(machine);
     replica.handle_suspended(suspended_us);
+    let earlier = confirmed(replica);
     let alarm_us = replica.advance(now, store);
+    let ends_round = confirmed(replica) > earlier;
+    let Replica { group, cx, .. } = replica;
+    let awaited = group.start().map_or(Awaited::ALL, |_| group.leader().awaited(cx));
 
     let (mut admission, is_saturated) = (admission(), |shard| replica.delegate.is_saturated(shard));
     let (expired, has_more) =
@@ -77,8 +85,15 @@ pub fn take_turn<A: DerefMut<Target = Admission>>(
     TurnEnd {
         wake_us: if has_more { now.monotonic_us } else { alarm_us },
         batching_delay_us: replica.cx.pacing.batching_delay_us(),
+        awaited,
+        ends_round,
         has_batches: replica.cx.pacing.has_batches(),
         awaits_store: replica.awaits_store(),
         admitted,
     }
+}
+
+/// If it leads, the last block and the last read index that a majority has confirmed.
+fn confirmed(Replica { group, .. }: &mut Replica) -> Option<[u64; 2]> {
+    group.start().map(|_| [group.commit(), group.leader().read_index.confirmed])
 }

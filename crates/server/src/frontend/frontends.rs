@@ -19,7 +19,7 @@ use crate::clock;
 use crate::net::open_files;
 use crate::net::overload::Overload;
 use crate::stats::ClientTraffic;
-use crate::worker::Mailbox;
+use crate::worker::{Call, Mailbox};
 
 /// A ticket has the number of its frontend in its low bits.
 const FRONTEND_BITS: u32 = 8;
@@ -145,6 +145,11 @@ impl Frontends {
             self.mailboxes[frontend]
                 .post(FrontendMail::Replies(std::mem::replace(&mut replies, others), term));
         }
+    }
+
+    /// Has them write the answers that they have been given now, and not after their naps.
+    pub fn hurry(&self) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.call(Call::Answers));
     }
 
     /// Runs a slow script on another thread, and returns it to the frontend that it came from.

@@ -20,7 +20,7 @@ use crate::net::socket::Socket;
 use crate::net::{open_files, tcp_state};
 use crate::replica_handle::{Mail, ReplicaHandle};
 use crate::stats::hot_keys::Sampler;
-use crate::worker::{Inbox, Token, Worker};
+use crate::worker::{Call, Inbox, Token, Worker};
 
 /// What a frontend uses of the rest of the node.
 #[derive(Clone)]
@@ -199,6 +199,7 @@ impl Frontend {
             let refused = replica.admission.lock().refuse(&mut requests, now_us);
             requests.iter().for_each(|(_, request)| request.encode());
             prefetcher.pass_requests(requests);
+            replica.mailbox.call(Call::Batch);
             refused.into_iter().map(|(ticket, _)| split_ticket(ticket).1).collect()
         });
 

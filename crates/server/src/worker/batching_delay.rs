@@ -1,7 +1,7 @@
 //! The one rule by which a node's threads batch their work.
 //!
 //! A polling thread starts a turn no sooner than the **batching delay** after it started the last one, and ignores its input
-//! meanwhile. The replica [sets its length](skein_protocol::TurnEnd::batching_delay_us).
+//! meanwhile, unless that is [a batch already](super::nap). The replica [sets its length](skein_protocol::TurnEnd::batching_delay_us).
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;

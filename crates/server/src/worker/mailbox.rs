@@ -4,6 +4,9 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 
+use parking_lot::Mutex;
+
+use super::nap::{Call, Nap};
 use super::token::Token;
 
 /// The senders' end.
@@ -28,12 +31,18 @@ struct Notifier {
 pub(crate) struct Parker {
     asleep: AtomicBool,
     waker: mio::Waker,
+    /// That of the thread which serves the poller now.
+    nap: Mutex<Option<Arc<Nap>>>,
 }
 
 impl Parker {
     pub fn new(poll: &mio::Poll) -> io::Result<Arc<Self>> {
         let waker = mio::Waker::new(poll.registry(), Token::Mailbox.into())?;
-        Ok(Arc::new(Self { asleep: false.into(), waker }))
+        Ok(Arc::new(Self { asleep: false.into(), waker, nap: Mutex::default() }))
+    }
+
+    pub(super) fn set_nap(&self, nap: Arc<Nap>) {
+        *self.nap.lock() = Some(nap);
     }
 
     /// While it is set, mail wakes the poller. The owner must set it first, then look for mail, and only then sleep.
@@ -61,6 +70,14 @@ impl<M> Mailbox<M> {
     pub fn post(&self, mail: M) {
         if self.sender.send(mail).is_ok() {
             self.notify();
+        }
+    }
+
+    /// If the owner has mail, it does not let that wait for the end of its nap.
+    pub fn call(&self, call: Call) {
+        let Notifier { notified, parker } = &*self.notifier;
+        if notified.load(SeqCst) {
+            parker.nap.lock().iter().for_each(|nap| nap.call(call));
         }
     }
 

@@ -1,8 +1,9 @@
-//! Threads that wait on a poller. Each takes a turn, waits out the [batching delay](batching_delay), and then sleeps until
-//! there is input or a timer is due.
+//! Threads that wait on a poller. Each takes a turn, [naps](nap) for the rest of the [batching delay](batching_delay), and then
+//! sleeps until there is input or a timer is due.
 
 mod batching_delay;
 mod mailbox;
+mod nap;
 mod sharing;
 mod token;
 
@@ -13,6 +14,8 @@ use std::{io, thread};
 pub(crate) use self::batching_delay::BatchingDelay;
 use self::mailbox::Parker;
 pub(crate) use self::mailbox::{Inbox, Mailbox};
+use self::nap::Nap;
+pub(crate) use self::nap::{Awaits, Call};
 pub(crate) use self::token::Token;
 use crate::clock;
 use crate::shutdown::Shutdown;
@@ -22,6 +25,9 @@ const SLOW_TURN_US: u64 = 15_000;
 
 /// A shorter sleep costs more than it saves.
 const MIN_NAP_US: u64 = 30;
+
+/// A thread that takes its turns after another's waits this much longer for the next batch, so that a late one makes no second turn.
+const FED_NAP_PERCENT: u64 = 150;
 
 /// The kernel may end a poll late by a thousandth of its timeout, so a longer one says nothing about the cores.
 const PRECISE_WAIT: Duration = Duration::from_millis(30);
@@ -33,8 +39,13 @@ pub(crate) trait Worker {
     /// With these `events` it has had all those from before `polled_us`.
     fn turn(&mut self, events: &mio::Events, polled_us: u64) -> u64;
 
-    /// The thread has slept until a timer, and got a core this long after that.
+    /// The thread has slept until a timer or a call, and got a core this long after that.
     fn on_woken(&mut self, _late_us: u64) {}
+
+    /// What ends its nap. Only the first worker of a thread is asked.
+    fn awaits(&self) -> Awaits<'_> {
+        Awaits::default()
+    }
 
     /// Whether any of its mailboxes has mail.
     fn has_mail(&self) -> bool;
@@ -52,6 +63,10 @@ impl Worker for Box<dyn Worker + Send> {
 
     fn on_woken(&mut self, late_us: u64) {
         (**self).on_woken(late_us);
+    }
+
+    fn awaits(&self) -> Awaits<'_> {
+        (**self).awaits()
     }
 
     fn has_mail(&self) -> bool {
@@ -153,6 +168,7 @@ impl<W: Worker> Station<W> {
 struct Shift<'a, W> {
     spawner: &'a Spawner,
     stations: Vec<Station<W>>,
+    nap: Arc<Nap>,
     /// When the thread last read the clock.
     now_us: u64,
 }
@@ -160,14 +176,23 @@ struct Shift<'a, W> {
 impl<'a, W: Worker> Shift<'a, W> {
     fn new(spawner: &'a Spawner, stations: Vec<Station<W>>) -> Self {
         sharpen_timers();
-        Self { spawner, stations, now_us: clock::monotonic_us() }
+        let mut shift =
+            Self { spawner, stations: Vec::new(), nap: Nap::new().into(), now_us: clock::monotonic_us() };
+        shift.take_on(stations);
+        shift
+    }
+
+    fn take_on(&mut self, stations: Vec<Station<W>>) {
+        stations.iter().for_each(|station| station.poller.parker.set_nap(self.nap.clone()));
+        self.stations.extend(stations);
     }
 
     /// Sleeps, gives the workers their turns, and waits out the batching delay. No event is left unhandled. `has_mail` is for any
     /// further mailbox on their pollers.
     fn work(&mut self, has_mail: impl FnOnce() -> bool) {
         self.sleep(has_mail);
-        let (woken_us, rested_us) = (self.now_us, self.now_us + self.spawner.batching_delay.length_us());
+        let (woken_us, percent) = (self.now_us, if self.nap.begin_turn() { FED_NAP_PERCENT } else { 100 });
+        let rested_us = woken_us + self.spawner.batching_delay.length_us() * percent / 100;
         let (count, has_hub) = (self.stations.len(), self.stations[0].worker.is_hub());
         for at in (1..count).chain(0..if has_hub { count } else { 1 }) {
             let station = &mut self.stations[at];
@@ -182,9 +207,9 @@ impl<'a, W: Worker> Shift<'a, W> {
             }
         }
         if self.now_us + MIN_NAP_US <= rested_us && self.now_us < self.wake_us() {
-            thread::sleep(Duration::from_micros(rested_us - self.now_us));
+            let due_us = self.nap.take(rested_us, self.stations[0].worker.awaits());
             self.now_us = clock::monotonic_us();
-            self.on_woken(rested_us);
+            due_us.into_iter().for_each(|due_us| self.on_woken(due_us));
         }
     }
 

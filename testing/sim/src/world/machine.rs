@@ -30,6 +30,9 @@ pub(crate) struct Machine {
     pub last_turn_us: u64,
     /// When its batching delay is over.
     pub rested_us: u64,
+    /// The input that does not wait until then, and whether some has come.
+    pub awaited: skein_protocol::Awaited,
+    pub is_called: bool,
     pub last_recovered_us: u64,
     /// When its process last ended by itself.
     pub last_exit_us: u64,

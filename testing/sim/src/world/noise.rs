@@ -141,6 +141,13 @@ impl NoisyMachine {
     pub fn nap(&mut self, nap_us: u64, now_us: u64) {
         (self.nap_us, self.rested_us) = (nap_us, now_us + nap_us);
     }
+
+    /// That nap ends now, unless it has already.
+    pub fn end_nap(&mut self, now_us: u64) {
+        if now_us < self.rested_us {
+            (self.rested_us, self.waking) = (now_us, None);
+        }
+    }
 }
 
 impl Noise {

@@ -61,6 +61,7 @@ impl World {
                 process.fetch(part);
             }
         }
+        self.end_nap_for(node, &input);
         match input {
             Input::Message(from, message) if needs_warming => {
                 self.warm_message(node, from, message);
@@ -89,6 +90,19 @@ impl World {
             return Ok(());
         }
         self.begin_turn(node)
+    }
+
+    /// What the replica awaits does not wait for the batching delay.
+    fn end_nap_for(&mut self, node: NodeId, input: &Input) {
+        let machine = self.machine_mut(node);
+        let is_awaited = match input {
+            Input::Message(from, _) => machine.awaited.shard && from.shard == node.shard,
+            Input::Saved(_) | Input::Disk(Event::Saved(_)) => machine.awaited.save,
+            _ => false,
+        };
+        if is_awaited && !std::mem::replace(&mut machine.is_called, true) {
+            self.noise.iter_mut().for_each(|noise| noise.machine(node).end_nap(self.now_us));
+        }
     }
 
     /// The node has found that a client hung up on a request. As a server does, it expects others to for a while.
@@ -180,7 +194,7 @@ impl World {
 
     fn begin_turn(&mut self, node: NodeId) -> CheckResult {
         let rested_us = self.machine(node).rested_us;
-        if self.conditions.machine.cores > 0 && self.now_us < rested_us {
+        if self.conditions.machine.cores > 0 && self.now_us < rested_us && !self.machine(node).is_called {
             self.set_alarm(node, rested_us);
             return Ok(());
         }
@@ -231,8 +245,9 @@ impl World {
 
     /// The replica has done the work of a turn. Its effects come when that has taken its time.
     pub(super) fn finish_work(&mut self, node: NodeId, end: TurnEnd) -> CheckResult {
-        self.machine_mut(node).last_turn_us = self.now_us;
-        self.machine_mut(node).rested_us = self.now_us + end.batching_delay_us;
+        let (now_us, machine) = (self.now_us, self.machine_mut(node));
+        (machine.last_turn_us, machine.rested_us) = (now_us, now_us + end.batching_delay_us);
+        (machine.awaited, machine.is_called) = (end.awaited, false);
         let (cpu, process) = (self.conditions.cpu, self.process(node));
         let (mut work, earlier_steps, began_us) = process.work.take().expect("only work that has begun ends");
         let mut replica = process.replica.borrow_mut();

@@ -89,7 +89,7 @@ fn followers_wait_for_batches_only_while_both_machine_and_shard_are_busy() -> Te
     };
     let delays_us =
         [delays_us(IDLE)?, delays_us(MachineLoad { busy_percent: 35, ..BUSY })?, delays_us(BUSY)?];
-    ensure(matches!(delays_us, [[0, 0], [900..=1_050, 0], [900..=1_050, 0]]), delays_us)
+    ensure(delays_us == [[0, 0], [750, 0], [750, 0]], delays_us)
 }
 
 #[test]
@@ -110,4 +110,44 @@ fn a_node_does_not_wait_because_strangers_keep_its_machine_busy() -> TestResult 
 fn a_quick_network_keeps_short_waits_on_a_busy_machine() -> TestResult {
     let cost = stream(&mut TestCluster::under(settings(1), conditions(STEP_US, BUSY))?, 1)?;
     ensure(cost.mean_wait_us <= 5 * STEP_US, cost)
+}
+
+/// The longest wait of any request that was the last into its round.
+fn slowest_round_us(cluster: &mut TestCluster) -> TestResult<u64> {
+    let mut tickets = Vec::new();
+    for step in 0..800 {
+        tickets.push((cluster.world.now_us(), cluster.ask("s0a", &format!("set k{step}x0 a"))?));
+        cluster.run(STEP_US)?;
+    }
+    cluster.run(30 * DELAY_US)?;
+    let mut rounds_us = std::collections::BTreeMap::new();
+    for &(asked_us, ticket) in &tickets[400..] {
+        let wait_us = cluster.committed_after_us(ticket)?;
+        rounds_us.insert(asked_us + wait_us, wait_us);
+    }
+    // The stream has ended before the last round was due.
+    rounds_us.pop_last();
+    rounds_us.into_values().max().ok_or("there was only one round".into())
+}
+
+#[test]
+fn a_round_waits_for_no_turn_on_its_way_to_the_followers_disks_and_back() -> TestResult {
+    for disk_us in (1..=7).map(|steps| steps * STEP_US) {
+        let conditions = conditions(DELAY_US, BUSY).with_disk_latency(disk_us);
+        let round_us = slowest_round_us(&mut TestCluster::under(settings(1), conditions)?)?;
+        ensure(round_us <= 2 * DELAY_US + disk_us + STEP_US, (disk_us, round_us))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_for_one_after_the_leaders_own_save_if_that_comes_last() -> TestResult {
+    for disk_us in (21..=27).map(|steps| steps * STEP_US) {
+        let cluster = &mut cluster(BUSY)?;
+        cluster.world.slow_down(node("s0a")?, disk_us);
+        cluster.world.crash(node("s0c")?, 0);
+        let round_us = slowest_round_us(cluster)?;
+        ensure(round_us <= disk_us + STEP_US, (disk_us, round_us))?;
+    }
+    Ok(())
 }

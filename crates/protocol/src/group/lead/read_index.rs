@@ -48,7 +48,7 @@ impl ReadIndex {
         }
     }
 
-    fn is_settled(&self) -> bool {
+    pub fn is_settled(&self) -> bool {
         self.confirmed >= self.needed
     }
 

@@ -7,15 +7,16 @@
 //! The links have one owner at a time, and travel through the same two mailboxes as the messages, which therefore keep their order.
 
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
-use skein_protocol::{Message, NodeId};
+use skein_protocol::{Awaited, Message, NodeId};
 
 use super::{PeerEvent, Peers};
 use crate::clock;
 use crate::net::link_task::LinkTask;
 use crate::stats::PeerTraffic;
-use crate::worker::{Inbox, Mailbox, Poller, Spawner, Token, Worker};
+use crate::worker::{Awaits, Call, Inbox, Mailbox, Poller, Spawner, Token, Worker};
 
 /// The link thread stops reading once the loop has this many of its turns to hear of. The rest waits in the kernel, as it would for the loop.
 pub(super) const UNHEARD_TURNS: usize = 8;
@@ -77,6 +78,11 @@ impl Links {
 
     pub fn has_mail(&self) -> bool {
         self.reports.1.has_mail()
+    }
+
+    /// What is readable once the node's own shard has sent something. While the links are away, their thread [calls](Call::Shard) instead.
+    pub fn shard_watch(&self) -> Option<BorrowedFd<'_>> {
+        if let Place::Here(peers) = &self.place { peers.shard_watch.fd() } else { None }
     }
 
     pub fn traffic(&self) -> PeerTraffic {
@@ -156,7 +162,9 @@ impl Links {
     }
 
     fn order(&self, order: Order) {
-        self.orders.as_ref().expect("links are lent only to a thread").post(order);
+        let orders = self.orders.as_ref().expect("links are lent only to a thread");
+        orders.post(order);
+        orders.call(Call::Batch);
     }
 
     fn start_thread(&self) -> io::Result<Mailbox<Order>> {
@@ -237,9 +245,20 @@ impl Worker for LinkThread {
         let mut heard = Vec::new();
         hear(peers, events, &self.prefetch, |peer, event| heard.push((peer, event)));
         if !heard.is_empty() {
+            let is_from_shard =
+                heard.iter().any(|(peer, _)| peer.shard == peers.connector.membership.me.shard);
             self.reports.post(Report::Heard(heard, peers.traffic(), self.unheard.clone()));
+            if is_from_shard {
+                self.reports.call(Call::Shard);
+            }
         }
         peers.flush(clock::monotonic_us())
+    }
+
+    /// A leader that is busy enough to lend its links always has a round in flight.
+    fn awaits(&self) -> Awaits<'_> {
+        let shard = self.peers.as_ref().and_then(|peers| peers.shard_watch.fd());
+        Awaits { awaited: Awaited { shard: true, save: false }, shard }
     }
 
     fn has_mail(&self) -> bool {

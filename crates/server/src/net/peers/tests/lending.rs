@@ -20,6 +20,10 @@ struct Lender {
 impl Lender {
     /// Also returns the far end of its link with shard 1.
     fn new() -> (Self, TcpStream) {
+        Self::with(node(1), 0)
+    }
+
+    fn with(peer: NodeId, batching_delay_us: u64) -> (Self, TcpStream) {
         let (rig, decoded) = (Rig::new(), Arc::<AtomicUsize>::default());
         let peers = Peers::new(rig.peers.connector.clone(), rig.poll.registry().try_clone().unwrap());
         let count = decoded.clone();
@@ -28,10 +32,11 @@ impl Lender {
             Some(message)
         };
         let spawner = Spawner { batching_delay: Arc::default(), shutdown: Shutdown::new().0 };
+        spawner.batching_delay.set(batching_delay_us);
         let mut links = Links::new(peers, Arc::new(prefetch), &Poller::new().unwrap(), spawner);
         let (near, far) = connection();
         far.set_nodelay(true).unwrap();
-        links.run(LinkTask::Accepted(node(1), near), 0);
+        links.run(LinkTask::Accepted(peer, near), 0);
         (Self { links, rig, decoded, heard: Vec::new(), losses: 0 }, far)
     }
 
@@ -106,4 +111,17 @@ fn a_replaced_server_is_not_heard_although_the_link_thread_has_read_its_message(
     lender.links.run(LinkTask::Replaced(node(1)), 0);
     lender.run_until(|lender| lender.losses == 1);
     assert!(lender.heard.is_empty() && lender.links.traffic().connections == 0);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_link_thread_naps_neither_on_the_loops_messages_nor_on_those_of_its_own_shard() {
+    let (mut lender, mut far) = Lender::with(node(0), 3_600_000_000);
+    lender.links.set_lent(true);
+    for sequence in 0..10 {
+        lender.links.run(LinkTask::Send(node(0), reply(sequence, 1)), 0);
+        lender.run_until(|_| far.read(&mut [0; 1024]).is_ok());
+        far.write_all(&frame(&reply(sequence, 1))).unwrap();
+        lender.run_until(|lender| lender.heard.len() as u64 > sequence);
+    }
 }
