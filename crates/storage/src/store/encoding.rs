@@ -161,7 +161,10 @@ pub(super) fn key_hash(name: &[u8], seed: u64) -> u64 {
 
 /// Appends a row to a block: the two lengths, the name and the value.
 pub(super) fn put_row(name: &[u8], value: &[u8], block: &mut Vec<u8>) {
-    postcard::to_io(&(name.len(), value.len()), &mut *block).expect("lengths can be encoded");
+    match (name.len(), value.len()) {
+        (name @ ..0x80, value @ ..0x80) => block.extend_from_slice(&[name as u8, value as u8]),
+        lengths => skein_data::encode(&lengths, block),
+    }
     block.extend_from_slice(name);
     block.extend_from_slice(value);
 }

@@ -142,12 +142,18 @@ impl Member {
         self.filter.complete.load(Acquire) & self.bit != 0
     }
 
-    /// Enters keys by their key hashes. Their cache misses overlap, if they are some dozens.
+    /// Prefetches the lines that these key hashes are to [enter](Self::enter).
+    pub fn prefetch(&self, hashes: &[u64], burst: &mut Burst) {
+        hashes.iter().for_each(|&hash| self.filter.prefetch(hash, burst));
+    }
+
+    /// Enters keys by their key hashes.
     pub fn enter(&self, hashes: &[u64]) {
-        Burst::of(|burst| hashes.iter().for_each(|&hash| self.filter.prefetch(hash, burst)));
         let _entering = self.filter.entering.lock();
-        for (word, rotation) in hashes.iter().flat_map(|&hash| self.filter.probes(hash)) {
-            word.store(word.load(Relaxed) | self.bit.rotate_left(rotation), Relaxed);
+        for &hash in hashes {
+            for (word, rotation) in self.filter.probes(hash) {
+                word.store(word.load(Relaxed) | self.bit.rotate_left(rotation), Relaxed);
+            }
         }
     }
 

@@ -291,19 +291,22 @@ impl Flusher<'_> {
             }
             let mut writer = RunWriter::new(&self.store.file_manager, seed, sizes[section] as u64);
             let member = self.join_filter(section, rows.len() as u64);
-            let mut hashes = Vec::new();
+            // In this order the rows lie all over memory, and so do their lines of the filter. Both come while other rows are compressed.
+            let (mut hashes, mut ahead) = (Vec::new(), rows.chunks(ROWS_AT_ONCE).skip(1));
             for some in rows.chunks(ROWS_AT_ONCE) {
-                // In this order the rows lie all over memory.
-                Burst::of(|burst| some.iter().for_each(|(_, bytes)| burst.add_all(bytes)));
                 hashes.clear();
-                for &(prefix, bytes) in some {
+                hashes.extend(
+                    some.iter().map(|(_, bytes)| encoding::key_hash(Row::first_in(bytes).name, seed)),
+                );
+                Burst::of(|burst| {
+                    member.iter().for_each(|member| member.prefetch(&hashes, burst));
+                    ahead.next().into_iter().flatten().for_each(|(_, bytes)| burst.add_all(bytes));
+                });
+                for (&(prefix, bytes), &hash) in some.iter().zip(&hashes) {
                     let Row { name, value, .. } = Row::first_in(bytes);
-                    writer.add(prefix, name, value)?;
-                    hashes.extend(member.is_some().then(|| encoding::key_hash(name, seed)));
+                    writer.add_hashed(prefix, hash, name, value)?;
                 }
-                if let Some(member) = &member {
-                    member.enter(&hashes);
-                }
+                member.iter().for_each(|member| member.enter(&hashes));
             }
             writer.finish_table()?;
             member.iter().for_each(Member::complete);

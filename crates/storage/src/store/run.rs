@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use skein_data::Section;
 
+use super::burst::Burst;
 use super::encoding::{self, Bounds, SortKey, SortPrefix};
 use super::filter::Member;
 use super::table::{Builder, Cursor, Direction, FileManager, OwnedRow, Table, fresh_number};
@@ -100,7 +101,10 @@ impl Run {
                     cursor = None;
                 }
             }
-            hashes.chunks(ROWS_AT_ONCE).for_each(|some| member.enter(some));
+            for some in hashes.chunks(ROWS_AT_ONCE) {
+                Burst::of(|burst| member.prefetch(some, burst));
+                member.enter(some);
+            }
             hashes.clear();
         }
         member.complete();
@@ -138,6 +142,17 @@ impl RunWriter {
     /// Adds a record, or [`TOMBSTONE`](encoding::TOMBSTONE) to hide an older one, in the order of sort prefixes and then of names. Returns
     /// whether that finished a table, and `run` now holds exactly what was added before `prefix`.
     pub fn add(&mut self, prefix: SortPrefix, name: &[u8], value: &[u8]) -> Result<bool, Error> {
+        self.add_hashed(prefix, encoding::key_hash(name, self.seed), name, value)
+    }
+
+    /// The same, given the name's [key hash](encoding::key_hash).
+    pub fn add_hashed(
+        &mut self,
+        prefix: SortPrefix,
+        hash: u64,
+        name: &[u8],
+        value: &[u8],
+    ) -> Result<bool, Error> {
         let full_at =
             self.builder.as_ref().filter(|builder| builder.is_full()).map(|builder| builder.last.prefix);
         if full_at.is_some() {
@@ -152,7 +167,7 @@ impl RunWriter {
                 none.insert(Builder::new(self.file_manager.file_for(bytes), self.expected_bytes)?)
             }
         };
-        builder.add(prefix, encoding::key_hash(name, self.seed), name, value)?;
+        builder.add(prefix, hash, name, value)?;
         Ok(full_at.is_some_and(|last| last < prefix))
     }
 
