@@ -48,11 +48,11 @@ class Watch:
         os.close(self.file)
 
     def count(self) -> None:
-        """Notes the MiB that were written and discarded, and the ticks that were idle and stolen."""
-        disk = [int(field) >> 11 for field in self.disk.read_text().split()] if self.disk.exists() else [0] * 14
+        """Notes the MiB that were written and discarded, the ticks that were idle and stolen, and the disk's writes and their time in ms."""
+        disk = [int(field) for field in self.disk.read_text().split()] if self.disk.exists() else [0] * 14
         with open("/proc/stat") as stat:
             ticks = [int(field) for field in stat.readline().split()[1:]]
-        self.counters.append((time.time(), [disk[6], disk[13], ticks[3] + ticks[4], ticks[7]]))
+        self.counters.append((time.time(), [disk[6] >> 11, disk[13] >> 11, ticks[3] + ticks[4], ticks[7], disk[4], disk[7]]))
 
     def repeat(self, name: str, probe: Callable[[], object]) -> None:
         last = time.time()
@@ -91,8 +91,8 @@ class Watch:
         near = [row for row in self.counters if start - 0.3 <= row[0] <= end]
         if len(near) > 1:
             (first_at, first), (last_at, last) = near[0], near[-1]
-            written, discarded, idle, stolen = ((b - a) / (last_at - first_at) for a, b in zip(first, last, strict=True))
-            words.append(f"MiB/s {written:.0f}-{discarded:.0f}, idle {idle / 100:.0f} stolen {stolen / 100:.1f}")
+            written, discarded, idle, stolen, writes, write_ms = ((b - a) / (last_at - first_at) for a, b in zip(first, last, strict=True))
+            words.append(f"MiB/s {written:.0f}-{discarded:.0f}, write {write_ms / max(writes, 1):.1f}, idle {idle / 100:.0f} stolen {stolen / 100:.1f}")
         waits: collections.Counter[str] = collections.Counter()
         for at, what, wait_us in self.waits:
             if start <= at <= end + 0.7:
