@@ -16,14 +16,29 @@ so the mark meets no revision, loan or share. A part without the mark costs what
 | --- | --- | --- |
 | Reading a record of up to 512 bytes again | Its size and 256 | Nothing. A missing key or a counter costs its name. |
 | The fixed cost of reading a key | 256 | Nothing, since the number of operations is bounded |
-| Using a page | 96 | 48 |
-| An element that a search passes | Its size and 16 | 1, and 6 more if its size and last byte match |
+| Using a page | 96 | 72 |
+| An element that a search passes | Its size and 16 | Half a byte. If its size and last byte match, 4 more, and 12 more to decode it. |
 | A write | Its size and 256 | Twice its size and 1,024 |
 | The limit at a shard, and of a run | 32 and 16 MiB | 64 and 56 MiB |
 
-So a large part writes no more than any other, which moves and the disk's reserve rely on. A search of a list now decodes only the elements whose size and last byte match, under both tariffs.
+So a large part writes no more than any other, which moves and the disk's reserve rely on. A search of a list compares elements without decoding them, under both tariffs.
 
-A script may have 70,000 operations, on 20,000 keys. Only its own node checks that, so the numbers can change without a level.
+A script may have 70,000 operations. Only its own node checks that, so the number can change without a level.
+
+## Prices
+
+Twenty kinds of step were each repeated up to a part's limit. These are nanoseconds of CPU for each byte of cost, on a busy machine.
+
+| Step | Usual | Large, at first | With the quicker search, and 96 for a page |
+| --- | --- | --- | --- |
+| `LPOS`, of six kinds | 0.4 to 0.9 | 3.1 to 3.6 | 1.3 to 1.7 |
+| `LSET` | 2.5 | 3.9 | 3.1 |
+| `ZINCRBY` | 3.3 | 5.5 | 3.4 |
+| `ZADD` of 100 members | 2.3 | 3.4 | 2.5 |
+| `HGETALL` of 20,000 fields | 2.8 | 2.8 | 3.1 |
+
+So it was not only searches that paid too little, but all that uses many pages. With 96 for a page, BullMQ could no longer recover 5,000 stalled jobs. So a page costs 72, and the search, which had become cheaper than the rest, gave back some of its price.
+By their charges that puts searches at about 2.2, and `ZINCRBY` at about 4.
 
 ## Why not more
 
@@ -42,7 +57,7 @@ The profile is flat: a leader passes over a part's steps many times, and gives e
 | 5,000 stalled jobs | 201 to 266 ms |
 | 9,750 finished jobs | 212 to 379 ms |
 
-On that machine a turn took up to five times its user time, and leaders changed in most of these runs. A release build then showed that a stale attempt is the worst, and that its keys matter more than its operations. [That bug](bugs/script-on-many-keys-deposes-a-leader.md) led to the limit on keys.
+On that machine a turn took up to five times its user time, and leaders changed in most of these runs. A release build then showed that a stale attempt is the worst, and that its keys matter more than its operations. [That bug](bugs/script-on-many-keys-deposes-a-leader.md) led to a limit on the stale keys of one attempt.
 
 | Option | Verdict |
 | --- | --- |

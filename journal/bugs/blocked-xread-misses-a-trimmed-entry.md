@@ -32,6 +32,7 @@ the storing of a collection, as by `RESTORE … REPLACE`. `GETEX` cannot change 
 
 `XREADGROUP` writes. And a result of one stream cannot say that the reader's other streams had nothing at that instant. So these must really go first.
 A part that could remove a stream's newest entry now waits at the leader while a reader of that stream is awake, or about to be woken. It has no timestamp yet, so it holds no lock there.
+A `RENAME`, a `COPY … REPLACE` or a script can come with the steps of a wrong guess, and get its removal only when the leader runs it again. So the leader looks at the new steps too.
 
 That costs the removal its readers' attempts, or up to two stall timeouts, which are 24 ms on a calm shard. A part of several shards waits for one. A leader lets parts wait for a tenth of its time at most, after a first half second.
 In the simulator, 1,500 of `XADD … MAXLEN 1` beside five readers took 13.9 s in place of 12.0 s.
@@ -49,8 +50,8 @@ On real processes and an overloaded machine, three kinds of reader got 106 of 10
 - **A failover or a move.** A result is only in the leader's memory. To survive those, every waiter would have to be in the log.
 - **Pipelined scripts, and a pipeline that is behind.** Their units share a transaction, in which the entry comes and goes. An attempt ended the transaction there too, and after any script with an `XADD`.
   The readers got their entries. But of a pipeline of 4,000 such commands only 1,947 ran before the rest were refused for their age, and of 4,000 scripts 999. All run now.
-- **A removal that does not wait, for a reader in a group or of several streams.** That is one which leaves the newest entry, a `RENAME`, or a `COPY … REPLACE`. No fix was tried.
-  The last two are procedures. Their part probably comes with the steps of a wrong guess, and gets its removal only when the leader runs it again. That was not traced.
+- **A removal that does not wait, for a reader in a group or of several streams.** That is one which leaves the newest entry. The leader knows only that id, and not which entries a group is owed.
+  If every trim waited, so would each `XADD … MAXLEN ~ 1000` of a busy queue.
 - **A lifetime that ends by itself before the reader has read.** No command removes the entry then, so nothing is kept and nothing waits.
 
 ## Tests

@@ -1,6 +1,6 @@
 # BullMQ failed every good job after a backlog
 
-Status: open from about 3,300 surplus jobs on. Fixed below that, at level 5. Found by a model testing job queues.
+Status: open from about 8,700 surplus jobs on. Fixed below that, at level 5. Found by a model testing job queues.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ The script that completes a job deletes all surplus jobs, with six keys each. A 
 
 ## Fix
 
-[A script may have 70,000 operations](../large-scripts.md), on 20,000 keys. With more, the leader's turn was too long, and it was deposed.
-The way out of a larger backlog is `queue.clean(0, 2500)`, repeated.
+[A script may have 70,000 operations](../large-scripts.md), and a job takes eight. The real BullMQ gets through 8,000. A leader runs all of a script in one turn, so more would hold up its other clients.
+The way out of a larger backlog is `queue.clean(0, 5000)`, repeated.
 
 ## Test
 

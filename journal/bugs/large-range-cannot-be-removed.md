@@ -13,9 +13,10 @@ Each member must leave the set's hash table, at a cost of about 1 KiB. The set i
 
 ## Fix
 
-None was built. Two were weighed, by counting their charges.
+None was built. Three were weighed, by counting their charges.
 
 - Rebuilding whenever that is cheaper costs about 525 bytes for each member that stays. It needs a new operation, and would only move the limit to about 125 jobs a second.
+- Removing the members page by page would use each page once. But a range touches nearly every page, and for half of 110,000 members that still comes to about 34 MB.
 - Removing at any size means dropping whole subtrees, and leaving their members in the table for later writes to sweep out. Every lookup, count and scan must then allow for those, and the header needs a new field.
 
 ## Test

@@ -1,6 +1,6 @@
 # A script that read 69,000 keys deposed their leader
 
-Status: open, and eased. The worst scripts are [still near the bound](#what-is-left). Found by a model testing [large scripts](../large-scripts.md).
+Status: open for [the delay](#what-is-left). The election is fixed. Found by a model testing [large scripts](../large-scripts.md).
 
 ## How it showed
 
@@ -26,16 +26,25 @@ These are the leader's longest turns in CPU time, for a release build on a machi
 
 ## Fix
 
-A script may have 20,000 keys. We tried 30,000 first, which larger hashes broke. BullMQ therefore removes about 3,300 finished jobs at once, in place of 10,000. Five of each job's six keys are missing and cheap, but a node cannot know that before it asks.
+A limit of 20,000 keys came first. It left elections, and cost BullMQ two thirds of its backlog. These have replaced it:
 
-A lower limit on operations would refuse scripts that 0.4.0 runs, and BullMQ would recover fewer stalled jobs. Collecting fewer records in each round would allow more keys. We have not tried that.
+- **A leader says that a long turn is coming.** When a large part arrives, it asks its followers for the patience that a new leader gets after a busy one, which is 1.2 s in place of 0.3 s. It does no expensive work for 35 ms, so that they all hear of it first.
+- **A stale attempt stops at 10,000 stale keys,** and collects records only while they fit in its answer. It no longer runs a stale key's writes twice.
+- **A search costs what it takes.** [The prices](../large-scripts.md#prices) were measured.
+
+With six nodes on an overloaded machine, five such scripts in a row changed the leader before, and not after.
+
+## Cost
+
+The first expensive large script in 10 s waits 35 ms. For 10 s after one, a leader whose loop hangs while its process answers is replaced after 1.2 s. One that is dead, paused or cut off is replaced as soon as ever.
+
+A script takes a further round for each 10,000 keys that it must fetch. On database 0 that counts toward the 2 s that it has without a token.
 
 ## What is left
 
-On that machine, the same turn's CPU time varied by a factor of two. So we have not shown that 20,000 large hashes keep a leader within 250 ms.
+A part still runs in one turn. At a load of 90 on 32 cores, another client's longest wait fell from 1,383 to 568 ms beside `HGETALL` of 20,000 hashes, and from 452 to 338 ms beside the searches. Beside `HGET` of 20,000 it rose from 266 to 317 ms, in one run each.
+The cure is to run a large part on another thread.
 
-No limit at the client's node bounds the searches. A first attempt guesses that the list is missing, and the leader then searches up to its own limit. The cure would be a higher price for each element in the large tariff.
+## Tests
 
-## Test
-
-`the_limits_on_a_scripts_keys_and_operations_are_exact` in `crates/commands/tests/session/backlogs.rs`. `testing/known-bugs/script-on-many-keys-deposes-a-leader.py` measures the wait. That depends on the machine's speed, so CI does not run it.
+`testing/sim/tests/sim/large_scripts.rs`, with the mutants of `large_scripts.toml`, and `crates/data/tests/parts/tariffs.rs`. `testing/known-bugs/script-on-many-keys-deposes-a-leader.py` measures the wait. That depends on the machine's speed, so CI does not run it.

@@ -117,10 +117,9 @@ pub(crate) enum Error {
     )]
     ScriptHasTooManySteps,
     #[error(
-        "ERR transaction is too large: a script may have {} operations on {} keys, and {MAX_TRANSACTION_BYTES} bytes of \
+        "ERR transaction is too large: a script may have {} operations, and {MAX_TRANSACTION_BYTES} bytes of \
          keys and values; split it",
-        skein_data::limits::MAX_SCRIPT_OPERATIONS,
-        skein_data::limits::MAX_SCRIPT_KEYS
+        skein_data::limits::MAX_SCRIPT_OPERATIONS
     )]
     ScriptHasTooManyOperations,
     #[error(

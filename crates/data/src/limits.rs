@@ -17,8 +17,6 @@ pub const MAX_STEPS_WITH_REPEATS: usize = 50_000;
 /// The most operations of a script, from level 5 on. The checks of their results do not count. A leader runs them all in one
 /// turn, which must stay under 250 ms. No vote depends on this; see `journal/large-scripts.md`.
 pub const MAX_SCRIPT_OPERATIONS: usize = 70_000;
-/// The most keys that they may be on. If all are stale, the leader also collects their records in that turn.
-pub const MAX_SCRIPT_KEYS: usize = 20_000;
 /// The most bytes of keys and values in one transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 8 << 20;
 /// The most bytes of keys and values that a part may have while its shard's disks are full.

@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::limits::{
-    MAX_SCRIPT_COST_BYTES, MAX_SCRIPT_KEYS, MAX_SCRIPT_OPERATIONS, MAX_STEPS, MAX_TRANSACTION_BYTES,
-    RECORD_COST_BYTES,
+    MAX_SCRIPT_COST_BYTES, MAX_SCRIPT_OPERATIONS, MAX_STEPS, MAX_TRANSACTION_BYTES, RECORD_COST_BYTES,
 };
 use crate::{Key, Step};
 
@@ -16,7 +15,7 @@ pub enum StepBound {
     Block,
     /// As many as a shard can afford under the usual tariff, on no more keys than a block may have.
     Cost,
-    /// [`MAX_SCRIPT_OPERATIONS`] on [`MAX_SCRIPT_KEYS`], which needs level 5.
+    /// [`MAX_SCRIPT_OPERATIONS`], which needs level 5.
     Operations,
 }
 
@@ -54,11 +53,7 @@ impl Room {
                 StepBound::Cost => {
                     count - self.uncounted <= MAX_STEPS || (is_affordable && keys() <= MAX_STEPS)
                 }
-                StepBound::Operations => {
-                    let operations = self.operations + used_keys(more).count();
-                    operations <= MAX_SCRIPT_KEYS
-                        || (operations <= MAX_SCRIPT_OPERATIONS && keys() <= MAX_SCRIPT_KEYS)
-                }
+                StepBound::Operations => self.operations + used_keys(more).count() <= MAX_SCRIPT_OPERATIONS,
             }
     }
 
@@ -67,7 +62,7 @@ impl Room {
         let last = kept.last().expect("a step has just been kept");
         self.bytes += self.bytes_of(last);
         self.operations += usize::from(last.op.uses_key());
-        if self.bound != StepBound::Block && kept.len() > MAX_STEPS / 2 {
+        if self.bound == StepBound::Cost && kept.len() > MAX_STEPS / 2 {
             self.keys.extend(used_keys(&kept[self.keyed..]).cloned());
             self.keyed = kept.len();
         }

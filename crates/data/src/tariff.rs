@@ -5,6 +5,9 @@ use crate::{Budget, Cost, Key, Space};
 /// Under the usual tariff, a record larger than this is read from the view, and paid for, only once.
 const REREAD_BYTES: u64 = 512;
 
+/// As many as a part without the large tariff can have.
+const MAX_STALE_KEYS: usize = 10_000;
+
 /// What a part pays for its work, and how much it may spend.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Tariff {
@@ -25,6 +28,13 @@ impl Tariff {
             Self::Usual => usual,
             Self::Large => Budget { limit_bytes: usual.limit_bytes.saturating_mul(2), ..usual },
         }
+    }
+
+    /// Whether a validation stops once it has found this many stale keys. A stale key costs
+    /// a leader several times as much as any other, so the rest wait for the next attempt.
+    #[inline]
+    pub(crate) fn has_enough_stale(self, keys: usize) -> bool {
+        self == Self::Large && keys > MAX_STALE_KEYS
     }
 
     /// The charge for reading a record of this cost, and whether to remember it so that no further read is charged.
@@ -55,7 +65,7 @@ impl Tariff {
     pub(crate) fn of_page_access(self) -> u64 {
         match self {
             Self::Usual => 96,
-            Self::Large => 48,
+            Self::Large => 72,
         }
     }
 
@@ -64,16 +74,16 @@ impl Tariff {
     pub(crate) fn of_glances(self, elements: usize, size_bytes: impl FnOnce() -> usize) -> u64 {
         match self {
             Self::Usual => size_bytes() as u64,
-            Self::Large => elements as u64,
+            Self::Large => elements.div_ceil(2) as u64,
         }
     }
 
-    /// The further charge for one that a glance does not tell from the element sought.
+    /// The further charge for those that a glance does not tell from the element sought, and for those of them that it decodes.
     #[inline]
-    pub(crate) fn of_comparison(self) -> u64 {
+    pub(crate) fn of_comparisons(self, compared: usize, decoded: usize) -> u64 {
         match self {
             Self::Usual => 0,
-            Self::Large => 6,
+            Self::Large => (4 * compared + 12 * decoded) as u64,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use skein_commands::Session;
 use skein_data::Level;
-use skein_data::limits::{MAX_SCRIPT_KEYS, MAX_SCRIPT_OPERATIONS};
+use skein_data::limits::MAX_SCRIPT_OPERATIONS;
 use skein_data::script::Recorder;
 
 use crate::fetching::{ask, eval};
@@ -70,7 +70,7 @@ fn remove_finished_jobs(jobs: u32) {
 
 #[test]
 fn one_script_removes_a_backlog_of_finished_jobs() {
-    remove_finished_jobs(3_300);
+    remove_finished_jobs(8_700);
 }
 
 /// See `journal/bugs/bullmq-backlog-passes-a-scripts-limits.md`.
@@ -92,11 +92,10 @@ fn each_shard_of_a_large_script_may_spend_more() {
 
 #[test]
 fn the_limits_on_a_scripts_keys_and_operations_are_exact() {
-    let large = format!("{MAX_SCRIPT_OPERATIONS} operations on {MAX_SCRIPT_KEYS} keys");
+    let large = format!("{MAX_SCRIPT_OPERATIONS} operations");
     for (level, most, names, limits) in [
         (Level::DATABASES, 10_000, 100_000, "10000 keys"),
-        (Level::FIXES, MAX_SCRIPT_KEYS, 100_000, &large),
-        (Level::FIXES, MAX_SCRIPT_OPERATIONS, MAX_SCRIPT_KEYS, &large),
+        (Level::FIXES, MAX_SCRIPT_OPERATIONS, 100_000, &large),
     ] {
         let reads = |calls| {
             eval(

@@ -170,17 +170,30 @@ impl Node {
         self.entries.size_in(places)
     }
 
-    /// For a leaf of a list: false only if the item is not `element`, and is not a prefix of it that has `prefix_bytes`. It decodes nothing.
-    #[inline(always)]
-    pub(crate) fn may_hold(&self, at: usize, element: &[u8], prefix_bytes: usize) -> bool {
-        let (size_bytes, encoded) = self.entries.glance(at);
-        let inline_bytes = size_bytes - ENTRY_BYTES;
-        if inline_bytes == prefix_bytes {
-            return element.len() >= prefix_bytes;
+    /// For a leaf of a list: sets `likely` to the places of the items that are `element`, or may be a prefix of it that has `prefix_bytes`.
+    /// It decodes nothing. Returns how many items it has compared, because their size and last byte did not tell.
+    #[inline]
+    pub(crate) fn find_likely(
+        &self,
+        places: Range<usize>,
+        element: &[u8],
+        prefix_bytes: usize,
+        likely: &mut Vec<usize>,
+    ) -> usize {
+        likely.clear();
+        let (whole_size, prefix_size) = (ENTRY_BYTES + element.len(), ENTRY_BYTES + prefix_bytes);
+        let (encoded, mut compared) = (self.entries.encoded(), 0);
+        for (at, (size_bytes, end)) in places.clone().zip(self.entries.glances(places)) {
+            if size_bytes == prefix_size {
+                likely.extend((element.len() >= prefix_bytes).then_some(at));
+            } else if size_bytes == whole_size && element.last().is_none_or(|last| *last == encoded[end - 3])
+            {
+                // A whole element is followed by two zeros, for no overflow record and no child.
+                compared += 1;
+                likely.extend(encoded[..end - 2].ends_with(element).then_some(at));
+            }
         }
-        // A whole element is followed by two zeros, for no overflow record and no child.
-        inline_bytes == element.len()
-            && (element.is_empty() || encoded[encoded.len() - 3] == element[element.len() - 1])
+        compared
     }
 
     /// Puts `entries` in the place of those at `places`.

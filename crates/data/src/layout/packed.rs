@@ -92,11 +92,15 @@ impl PackedList {
         self.marks[places].iter().map(|mark| mark.size_bytes as usize).sum()
     }
 
-    /// An entry's size, and the encoding of the list up to that entry's end.
+    /// The size of each entry at `places`, and where it ends in the [encoding](Self::encoded).
     #[inline(always)]
-    pub fn glance(&self, at: usize) -> (usize, &[u8]) {
-        let Mark { end, size_bytes, .. } = self.marks[at];
-        (size_bytes as usize, &self.bytes[..end as usize])
+    pub fn glances(&self, places: Range<usize>) -> impl Iterator<Item = (usize, usize)> {
+        self.marks[places].iter().map(|mark| (mark.size_bytes as usize, mark.end as usize))
+    }
+
+    #[inline(always)]
+    pub fn encoded(&self) -> &[u8] {
+        &self.bytes
     }
 
     #[inline(always)]

@@ -3,8 +3,10 @@
 use proptest::prelude::*;
 use proptest::sample::select;
 use skein_data::limits::{MAX_COST_BYTES, MAX_VALUE_BYTES};
+use skein_data::script::Expected;
 use skein_data::{
-    Answer, Blob, End, HashOp, ListOp, Op, Output, Rejection, Search, StepError, Timestamp, apply_alone,
+    Answer, Blob, End, HashOp, ListOp, Op, Output, Rejection, Search, StepError, Timestamp, Verdict,
+    apply_alone,
 };
 
 use crate::{Database, transaction};
@@ -31,6 +33,35 @@ fn a_search_pays_for_the_size_of_what_it_passes_unless_its_part_is_large() {
     assert_eq!(cost(&database, false, find(), 3), cost(&database, false, ListOp::Range(0, -1), 3));
     let again = |is_large| cost(&database, is_large, find(), 2) - cost(&database, is_large, find(), 1);
     assert!(again(false) > 20 * 2_000 && again(true) < 3 * 2_000, "{} and {}", again(false), again(true));
+}
+
+#[test]
+fn a_large_part_pays_for_each_element_that_it_decodes() {
+    let database = with_list(vec!["same".into(); 2_000]);
+    let again =
+        |is_large, op: ListOp| cost(&database, is_large, op.clone(), 2) - cost(&database, is_large, op, 1);
+    let skipping = Search { skip: 2_000, ..Search::new("same".into(), End::First, 1) };
+    assert!(again(true, ListOp::Find(skipping)) > 16 * 2_000);
+}
+
+/// The number of records in the answer to a large part that has guessed wrongly of all these keys, and how many it has read.
+fn fetched_and_read(keys: usize, value_bytes: usize) -> (usize, u64) {
+    let names = Vec::from_iter((0..keys).map(|n| &*format!("{{a}}{n}").leak()));
+    let mut database = Database::default();
+    database.run(transaction(names.iter().map(|&name| (name, Op::Set(vec![0; value_bytes].into())))));
+    let guesses = names.iter().flat_map(|&name| [(name, Op::Exists), (name, Op::Expect(Expected::Unknown))]);
+    let part = transaction(marked(true, guesses.collect())).into();
+    let run = apply_alone(&part, database.window, Timestamp::default(), &database.records);
+    let Verdict::Stale(snapshot) = run.verdict else { panic!("it is not stale") };
+    (snapshot.records.len(), run.cost.bytes / value_bytes as u64)
+}
+
+#[test]
+fn a_stale_large_part_collects_only_so_many_records_in_one_turn() {
+    assert_eq!(fetched_and_read(30_000, 100).0, 10_001);
+    // Each is read for the validation, and again only if the answer has room for it.
+    let (fetched, read) = fetched_and_read(2_000, 10_000);
+    assert!(fetched > 800 && read <= 2_000 + fetched as u64 + 1, "{fetched} of {read}");
 }
 
 #[test]

@@ -162,6 +162,7 @@ impl Reader<'_> {
             env.group.send_as_leader(id.delegate, Message::ReadReply(id, Verdict::Moved), env.cx);
             return None;
         }
+        self.throttle.on_arrival(&part, env);
         let handling_bytes = part.handling_bytes();
         if handling_bytes > self.throttle.allowance(env) {
             self.defer_read(id, part, watermark, env);

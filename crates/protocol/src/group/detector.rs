@@ -15,6 +15,8 @@
 //! So a replica that replaces a busy leader asks its followers for four times as long, until it has served for a while. They
 //! keep checking its process meanwhile, and no answer buys more than twice `election_us`. A leader that has stepped down
 //! is not busy, though its process answers. Its pre-vote says so, and ends the checks.
+//!
+//! A leader asks for the same before it runs a [large script](skein_data::Tariff::Large), whose turns can be long on a slow machine.
 
 use super::timers::SETTLING;
 use crate::context::Context;
@@ -39,7 +41,7 @@ pub(crate) struct Detector {
     pub(super) had_leader_us: Option<u64>,
     /// How many leaders whose processes answered have been replaced in a row. The leader tells its followers.
     pub(super) busy_leaders: u8,
-    /// When this replica, as leader, last waited for its store to apply the inherited log.
+    /// When this replica, as leader, last waited for its store to apply the inherited log, or got a large script.
     taking_over_us: u64,
     /// How late the answers to checks have been, and when that was measured.
     lateness_us: u64,
@@ -89,6 +91,13 @@ impl Detector {
         } else if cx.now_us - self.taking_over_us > SETTLING.us(cx) {
             self.busy_leaders = 0;
         }
+    }
+
+    /// Has a leader ask for more time from its next heartbeat on. Returns false if it has been asking already.
+    pub fn expect_long_turns(&mut self, cx: &Context) -> bool {
+        let is_new = self.busy_leaders == 0;
+        (self.taking_over_us, self.busy_leaders) = (cx.now_us, self.busy_leaders.max(1));
+        is_new
     }
 
     fn lateness_us(&self, cx: &Context) -> u64 {

@@ -53,6 +53,7 @@ mod job_queues;
 mod joint_batches;
 mod key_events;
 mod lagging_replicas;
+mod large_scripts;
 mod late_parts;
 mod late_writes;
 mod lent_collisions;

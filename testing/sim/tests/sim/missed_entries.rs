@@ -301,13 +301,11 @@ fn a_reader_in_a_group_gets_a_removed_entry_that_is_not_the_newest() {
 }
 
 #[test]
-#[should_panic(expected = "the reader has missed it")]
 fn a_reader_in_a_group_gets_an_entry_of_a_stream_that_is_renamed() {
     check_reader_gets_first_entry(IN_GROUP, &[ADD, "RENAME {b} {b}x"]).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "the reader has missed it")]
 fn a_reader_of_two_streams_gets_an_entry_that_a_copy_replaces() {
     check_reader_gets_first_entry(TWO_STREAMS, &["SADD {b}set m", ADD, "COPY {b}set {b} REPLACE"]).unwrap();
 }

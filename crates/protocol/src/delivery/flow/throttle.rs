@@ -20,7 +20,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use skein_data::{Applied, Cost, Map};
+use skein_data::{Applied, Cost, Map, Tariff};
 
 use super::{ExpiryDebt, PartCosts, Room, small_disks};
 use crate::context::{Context, SLOW_LINK_BYTES_PER_US};
@@ -126,6 +126,15 @@ impl Throttle {
     pub fn rest_after_writing(&mut self, bytes: u64, env: &Env) {
         if let Some(for_us) = small_disks::rest_us(bytes, env) {
             self.rest_until_us = self.rest_until_us.max(env.cx.now_us) + for_us;
+        }
+    }
+
+    /// A large script's part takes one long turn, which has no heartbeat. So the leader asks its followers to wait longer, and does no
+    /// expensive work until each has heard that.
+    #[inline]
+    pub fn on_arrival(&mut self, part: &PreparedPart, env: &mut Env) {
+        if part.tariff() == Tariff::Large && env.group.detector.expect_long_turns(env.cx) {
+            self.rest_until_us = self.rest_until_us.max(env.cx.now_us + env.cx.timing.suspicion_us);
         }
     }
 
