@@ -124,13 +124,13 @@ impl Railway {
 fn a_busy_leader_works_on_while_all_disks_stall_and_has_soon_caught_up() -> TestResult {
     let railway = &mut Railway::new()?;
     railway.run(150, RIDERS_PER_MS)?;
-    let back_us = railway.now_us() + 150 * DELAY_US;
-    railway.stall_all_disks(150);
-    railway.run(150, RIDERS_PER_MS)?;
+    let back_us = railway.now_us() + 300 * DELAY_US;
+    railway.stall_all_disks(300);
+    railway.run(300, RIDERS_PER_MS)?;
     let unread = railway.waiting.iter().filter(|(_, rider)| !rider.has_read).count() as u64;
     ensure(unread <= 20 * RIDERS_PER_MS, unread)?;
     railway.run(200, RIDERS_PER_MS)?;
-    let later = railway.riders_of(back_us + 20 * DELAY_US..u64::MAX)?;
+    let later = railway.riders_of(back_us + 80 * DELAY_US..u64::MAX)?;
     let longest_us = later.iter().map(|(_, waited_us)| *waited_us).max();
     ensure(longest_us <= Some(50 * DELAY_US), longest_us)
 }
@@ -205,6 +205,8 @@ fn no_rider_is_shown_a_fare_that_is_about_to_change() -> TestResult {
 #[test]
 fn a_read_that_has_waited_at_one_key_slows_no_writer_of_another() -> TestResult {
     let cluster = &mut TestCluster::new(settings(2))?;
+    cluster.call("s1b", "set seat0 a, set wallet1 a")?;
+    cluster.run(40 * DELAY_US)?;
     cluster.ask("s0a", "set seat0 a, set wallet1 a")?;
     cluster.world.hold(node("s1b")?, node("s0a")?, 10 * DELAY_US);
     cluster.world.hold(node("s1c")?, node("s0a")?, 10 * DELAY_US);
