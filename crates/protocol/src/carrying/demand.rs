@@ -10,6 +10,11 @@ use crate::context::Context;
 /// The rates are renewed this many times in a `quorum_us`.
 const SPANS_PER_QUORUM: u64 = 8;
 
+/// A span that has had this many packets beyond twice the usual shows a **step** in the load, once this part of it is over. An average would
+/// take three spans to follow, in which the packets pile up.
+const STEP_PACKETS: u64 = 64;
+const STEP_PARTS: u64 = 4;
+
 /// A leader is impatient if something has waited for more than one in this many of the outcomes that others' clients have asked for.
 const OUTCOMES_PER_AWAITED: u32 = 32;
 
@@ -38,10 +43,10 @@ struct Rate {
 }
 
 impl Rate {
-    fn end_span(&mut self, took_us: u64, span_us: u64) {
+    /// The span makes up so many `halves` of the new average.
+    fn end_span(&mut self, took_us: u64, halves: u64) {
         let latest = std::mem::take(&mut self.count) * 1_000_000 / took_us;
-        let weight = (took_us / span_us).min(2);
-        self.per_s = ((2 - weight) * self.per_s + weight * latest) / 2;
+        self.per_s = ((2 - halves) * self.per_s + halves * latest) / 2;
     }
 }
 
@@ -55,10 +60,13 @@ impl Demand {
         self.outcomes.all += more.all;
         self.outcomes.awaited += more.awaited;
         let (took_us, span_us) = (cx.now_us - self.began_us, cx.timing.quorum_us.div_ceil(SPANS_PER_QUORUM));
-        if took_us >= span_us {
+        let usual = self.all.per_s * took_us / 1_000_000;
+        let is_step = self.all.count > 2 * usual + STEP_PACKETS && took_us * STEP_PARTS >= span_us;
+        if took_us >= span_us || is_step {
+            let halves = if is_step { 2 } else { (took_us / span_us).min(2) };
             self.began_us = cx.now_us;
-            self.all.end_span(took_us, span_us);
-            self.urgent.end_span(took_us, span_us);
+            self.all.end_span(took_us, halves);
+            self.urgent.end_span(took_us, halves);
             let Outcomes { all, awaited } = std::mem::take(&mut self.outcomes);
             if awaited > all / OUTCOMES_PER_AWAITED {
                 self.impatient_until_us = cx.now_us + cx.timing.quorum_us;

@@ -25,6 +25,9 @@ const BOOT_US: u64 = 500 * MS;
 /// By then the links are open, and the waits begin to count.
 const WARM_US: u64 = SECOND;
 
+/// By then its shards are idle, and no longer trust each other's leaders.
+const IDLE_US: u64 = 3 * SECOND;
+
 /// The worst hosts of real fleets withheld so much, for 10 to 20 s.
 const STARVED_STEAL: f64 = 0.45;
 
@@ -43,7 +46,7 @@ pub struct Fleet {
     pub has_witnesses: bool,
     /// That of every leader.
     pub packet_budget: Option<PacketBudget>,
-    /// It comes a third into the run.
+    /// It comes a third into the run, unless it is the opening.
     pub fault: Option<FleetFault>,
 }
 
@@ -64,6 +67,8 @@ pub enum FleetFault {
     PausedLeader,
     /// One leader after another is told to give way, five a second.
     Transfers,
+    /// The bookings begin only now, all at once. The cluster has been idle.
+    Opening,
 }
 
 /// How a fleet run went.
@@ -102,7 +107,7 @@ pub struct Waits(Vec<u64>);
 
 impl FleetFault {
     /// Each with its name on the command line.
-    pub const NAMED: [(&str, Self); 7] = [
+    pub const NAMED: [(&str, Self); 8] = [
         ("slow-leader", Self::SlowLeader),
         ("slow-follower", Self::SlowFollower),
         ("lost-zone", Self::LostZone),
@@ -110,6 +115,7 @@ impl FleetFault {
         ("killed-leader", Self::KilledLeader),
         ("paused-leader", Self::PausedLeader),
         ("transfers", Self::Transfers),
+        ("opening", Self::Opening),
     ];
 
     fn inject(self, span_us: Range<u64>, riders: &mut Riders, world: &mut World) -> Result<(), Violation> {
@@ -139,6 +145,7 @@ impl FleetFault {
                     riders.on_crash(node, world);
                 }
             }
+            Self::Opening => {}
             Self::Transfers => {
                 for (at_us, shard) in span_us.step_by(200 * MS as usize).zip((0..shards).cycle()) {
                     riders.run_until(at_us, world)?;
@@ -155,8 +162,13 @@ impl Fleet {
     pub fn run(&self, seed: u64) -> Result<FleetReport, Violation> {
         let mut rng = Rng::new(Rng::new(seed).any());
         let world = &mut self.cluster(&mut rng);
-        world.run_until(BOOT_US)?;
-        let span_us = WARM_US + self.fault.map_or(0, |_| self.duration_us / 3)..WARM_US + self.duration_us;
+        let (boot_us, span_us) = match self.fault {
+            Some(FleetFault::Opening) => (IDLE_US, IDLE_US..IDLE_US + self.duration_us),
+            fault => {
+                (BOOT_US, WARM_US + fault.map_or(0, |_| self.duration_us / 3)..WARM_US + self.duration_us)
+            }
+        };
+        world.run_until(boot_us)?;
         let riders = &mut Riders::new(self.rate, span_us.end, world, rng);
         riders.has_witnesses = self.has_witnesses;
         riders.run_until(span_us.start, world)?;

@@ -40,3 +40,12 @@ fn so_it_does_while_the_lost_followers_carry_packets() -> TestResult {
     let is_quick = report.commits_again_us < 1_000_000 && report.all.us(1_000) < 1_000_000;
     ensure(is_quick && report.count(Mark::ParcelResent) > 0, report.to_string())
 }
+
+#[test]
+fn followers_carry_packets_within_a_tenth_of_a_second_of_an_opening() -> TestResult {
+    let (fault, packet_budget) =
+        (Some(FleetFault::Opening), Some(PacketBudget { all: 2_500, urgent: u32::MAX }));
+    let fleet = Fleet { shards: 12, rate: 30_000, duration_us: 100_000, fault, packet_budget, ..FLEET };
+    let report = fleet.run(0)?;
+    ensure(report.count(Mark::PatientParcel) > 100, (report.count(Mark::PatientParcel), report.to_string()))
+}
