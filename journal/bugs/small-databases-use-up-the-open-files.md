@@ -13,11 +13,13 @@ Cause: each checkpoint writes one table for each space of each database that it 
 ## Fix
 
 - **All tables of a process share a quarter of its limit on open files** (`KeptFile`). A table beyond that opens its file for each read, until another table has gone. So no number of tables stops a node, and what 0.4.0 has left opens.
-- **A filter's runs are compacted once there are 8, if their mean size is under 128 KiB.** Tiers then keep the results few. That also clears an old folder.
+- **In a store with over 256 tables, a filter's runs are compacted once there are 8, if their mean size is under 128 KiB.** Tiers then keep the results few. That also clears an old folder.
 
 Merging alone would not do: an old folder must be opened first, and 96 sections of larger runs would pass any limit.
 
-A folder with 4,982 files from 0.4.0 opened under a limit of 4,096 with all its data, and had 309 after 8 s.
+A folder with 4,982 files from 0.4.0 opened under a limit of 4,096 with all its data, and merging brought that below 400 within 8 s.
+
+At first tiny runs were merged in any store. That left the simulator's stores without full filters, which `every_key_is_found_after_a_start_with_a_saved_filter` noticed.
 
 A cache that closes the table which was read longest ago was not built. Every lookup would have to note its time, and hold a count on the descriptor.
 

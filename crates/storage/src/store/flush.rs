@@ -335,6 +335,7 @@ impl Flusher<'_> {
 
     fn start_compactions(&mut self) -> Result<(), Error> {
         let manifest = self.store.versions.manifest();
+        let tables = manifest.tables().count();
         for section in manifest.used_sections() {
             let (runs, compactions) = (
                 manifest.runs(section),
@@ -355,7 +356,7 @@ impl Flusher<'_> {
                 }
                 Some(_) if !is_backlogged => continue,
                 _ if compactions >= MAX_COMPACTIONS_PER_SECTION => continue,
-                _ => (self.choose(section, runs, groups), false),
+                _ => (self.choose(section, runs, groups, tables), false),
             };
             if let Some(chosen) =
                 chosen.and_then(|chosen| self.affordable(runs, chosen, is_backlogged, is_for_garbage))
@@ -371,11 +372,17 @@ impl Flusher<'_> {
         Ok(())
     }
 
-    /// The runs that the policy would compact.
-    fn choose(&self, section: Section, runs: &[Run], groups: &[Group]) -> Option<Range<usize>> {
+    /// The runs that the policy would compact, in a store with so many `tables`.
+    fn choose(
+        &self,
+        section: Section,
+        runs: &[Run],
+        groups: &[Group],
+        tables: usize,
+    ) -> Option<Range<usize>> {
         let shape = |group: &Group| policy::Shape {
             bytes: runs[group.runs.clone()].iter().map(Run::bytes).sum(),
-            runs: group.runs.len(),
+            is_clutter: policy::is_clutter(&runs[group.runs.clone()], tables),
             has_filter: group.has_filter(),
             busy: runs[group.runs.clone()].iter().any(|run| self.is_busy(run)),
         };

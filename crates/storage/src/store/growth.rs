@@ -88,7 +88,7 @@ fn plan(flushes: &[FlushSize], upbringing: Upbringing, filter_bytes: u64) -> Vec
             let groups = Group::all_in(&runs, |run| run.member.as_ref());
             let shape = |group: &Group| policy::Shape {
                 bytes: bytes_of(&runs[group.runs.clone()]),
-                runs: group.runs.len(),
+                is_clutter: false,
                 has_filter: group.has_filter(),
                 busy: false,
             };

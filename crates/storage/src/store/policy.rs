@@ -11,7 +11,7 @@
 //! The last hundred flushes or so share a few [filters](super::filter), and are left as they are. Older ones are compacted
 //! 64 at a time, and then by *tiers*: a run is rewritten only when many times its size has gathered on top of it.
 //!
-//! Tiny flushes are not left so long. Each takes a file, in each of up to 96 sections, and rewriting them costs next to nothing.
+//! In a store with many files, tiny flushes are not left so long. Each takes a file, in each of up to 96 sections, and rewriting them costs next to nothing.
 //!
 //! That bounds the number of runs and not the space that they waste, which [`garbage`](super::garbage) sees to.
 
@@ -20,6 +20,7 @@ use std::ops::Range;
 use skein_data::Space;
 
 use super::filter::Group;
+use super::run::Run;
 
 const GROWTH: u64 = 6;
 const GROWTH_WITH_FILTERS: u64 = 8;
@@ -29,7 +30,8 @@ pub(super) const FILTERS: usize = if cfg!(test) { 2 } else { 4 };
 /// compacted anyway.
 pub(super) const BACKLOG_LIMIT: usize = 24;
 const HASTE_STEP: usize = 4;
-/// A filter's runs are compacted once it has this many, if their mean size is below the second.
+/// In a store with more tables than the first, a filter's runs are compacted once it has a few, if their mean size is tiny.
+const MANY_TABLES: usize = 256;
 const FEW_RUNS: usize = 8;
 const TINY_RUN_BYTES: u64 = 128 << 10;
 
@@ -60,11 +62,19 @@ pub(super) fn haste(backlog: usize) -> f64 {
     }
 }
 
+/// Whether a filter's runs are worth compacting only to spare their files, in a store with so many `tables`.
+pub(super) fn is_clutter(runs: &[Run], tables: usize) -> bool {
+    tables > MANY_TABLES
+        && runs.len() >= FEW_RUNS
+        && runs.iter().map(Run::bytes).sum::<u64>() < runs.len() as u64 * TINY_RUN_BYTES
+}
+
 /// What the policy needs to know of a [`Group`].
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Shape {
     pub bytes: u64,
-    pub runs: usize,
+    /// See [`is_clutter`].
+    pub is_clutter: bool,
     pub has_filter: bool,
     /// Whether any of it is being compacted, or waits for a repair.
     pub busy: bool,
@@ -73,10 +83,9 @@ pub(super) struct Shape {
 /// Chooses among `groups`, which go from the newest to the oldest.
 pub(super) fn choose(groups: &[Shape], growth: u64) -> Option<Range<usize>> {
     let filtered = Vec::from_iter((0..groups.len()).filter(|&at| groups[at].has_filter && !groups[at].busy));
-    let is_tiny = |group: Shape| group.runs >= FEW_RUNS && group.bytes < group.runs as u64 * TINY_RUN_BYTES;
     let due = match filtered[..] {
         _ if filtered.len() <= FILTERS => {
-            filtered.iter().rfind(|&&at| is_tiny(groups[at])).map(|&at| at..at + 1)
+            filtered.iter().rfind(|&&at| groups[at].is_clutter).map(|&at| at..at + 1)
         }
         [.., next, oldest] if next + 1 == oldest => Some(next..oldest + 1),
         _ => filtered.last().map(|&oldest| oldest..oldest + 1),
@@ -104,7 +113,7 @@ mod tests {
     use super::*;
 
     fn run(bytes: u64) -> Shape {
-        Shape { bytes, runs: 1, has_filter: false, busy: false }
+        Shape { bytes, is_clutter: false, has_filter: false, busy: false }
     }
 
     fn filtered(bytes: u64) -> Shape {
@@ -164,10 +173,10 @@ mod tests {
     }
 
     #[test]
-    fn a_filter_is_compacted_early_only_if_it_has_several_tiny_runs() {
-        let of = |runs, each_bytes| Shape { runs, ..filtered(runs as u64 * each_bytes) };
-        assert_eq!(choose(&[of(FEW_RUNS, 100), of(32, 1 << 20)], GROWTH), Some(0..1));
-        assert_eq!(choose(&[of(FEW_RUNS - 1, 100), of(32, TINY_RUN_BYTES)], GROWTH), None);
+    fn a_filter_is_compacted_early_only_if_it_is_clutter() {
+        let clutter = Shape { is_clutter: true, ..filtered(1) };
+        assert_eq!(choose(&[clutter, filtered(100)], GROWTH), Some(0..1));
+        assert_eq!(choose(&[busy(clutter), filtered(100)], GROWTH), None);
     }
 
     #[test]
