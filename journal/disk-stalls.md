@@ -85,11 +85,14 @@ All 24 nodes had slow saves at once, as in the stalls that I was looking for. Th
 
 To see it, run `dd if=/dev/urandom of=/tmp/ballast bs=1M count=8400 oflag=direct`, and then `scripts/bursts --rate 130000 --duration 5s --riders 2400000`. I wrote that file with a script, which stopped once the rate fell.
 
-| Cure | Why it is not built |
+| Cure | Why it is not merged |
 | --- | --- |
-| Fill each log at its start, as in the table | Every node would take 60 MB, and not 268 KiB. It would have to go by the free space and the number of nodes on the disk. |
+| Fill each log at its start, as in the table | Every node would take 60 MB, and not 268 KiB. It would have to go by the free space and the number of nodes on the disk. **Build this first,** since only it has shown a gain. |
 | A save that has no room takes the segment as far as it is filled | Saving the list takes about ten requests, and so half as long as the stall (estimate). A bulk load would also leave hundreds of small segments. |
-| A flush rests for three times as long as a slow write took | It should shorten the queue to a quarter (calculated). But on a disk that is always slow the flush may fall behind, and then loses its limit altogether. I had no quiet machine left to measure either. **Try this first.** |
+| [A flush rests](patches/resting-flushes.patch) for three times as long as a slow write took | It gave no clear gain; see below. On a disk that is always slow the flush may also fall behind, and then loses its limit altogether. |
+
+I tried the last only on a model: `examples/load` with 24 nodes, whose writes slept in one queue as long as the slow disk's take. The host withheld 4 to 10 cores meanwhile.
+In nine pairs the longest save was 268 to 846 without the rest, and 69 to 900 with it. It was shorter in six. But the median save was longer in all nine, 6 to 15 against 3 to 7.
 
 ## CPU
 
