@@ -6,7 +6,8 @@
 //!
 //! Left to itself, the allocator gives that memory back in whichever thread frees something once its time is up, which
 //! held up the event loop for 30 to 60 ms. So that time is never up, and that thread gives it back once the node is quiet. A busy
-//! node would only have to touch it again.
+//! node would only have to touch it again. So would one that gets busy all at once, and therefore a quiet node keeps its heap **ready**, while that
+//! is within its budget and the machine has plenty.
 //!
 //! What is kept is not always reused: buffers that grow, in several threads, leave gaps of the wrong sizes, and a flood of
 //! them can leave a gigabyte in seconds. So that thread also watches the resident set, and above a ceiling nothing is kept.
@@ -53,14 +54,19 @@ pub fn tend_in_the_background(memory_bytes: u64) -> io::Result<()> {
         loop {
             let resident_bytes = resident_bytes().unwrap_or(0);
             let room_bytes = ceiling_bytes.saturating_sub(resident_bytes);
-            let is_quiet = round.began.elapsed() >= GIVE_BACK_EVERY && round.ends_quiet();
-            if room_bytes == 0 || is_quiet {
+            let is_roomy = (LEAST_HUGE_BYTES..memory_bytes).contains(&resident_bytes);
+            let stays_ready =
+                || is_roomy && fs::read_to_string("/proc/meminfo").is_ok_and(|it| has_plenty(&it));
+            let rests = round.began.elapsed() >= GIVE_BACK_EVERY && round.ends_quiet() && !stays_ready();
+            if room_bytes == 0 || rests {
                 give_back();
-                huge_pages.iter_mut().filter(|_| is_quiet).for_each(HugePages::on_given_back);
+                huge_pages.iter_mut().filter(|_| rests).for_each(HugePages::on_given_back);
             }
             let is_busy = !look.ends_quiet();
-            if is_busy && (LEAST_HUGE_BYTES..memory_bytes).contains(&resident_bytes) {
-                huge_pages.iter_mut().for_each(HugePages::make);
+            if let Some(pages) = huge_pages.as_mut().filter(|it| is_roomy && it.are_due())
+                && (is_busy || stays_ready())
+            {
+                pages.make();
                 look = Span::begin();
             }
             let pause = Duration::from_millis(LEAST_PAUSE_MS.max(room_bytes / GROWTH_BYTES_PER_MS));
@@ -68,6 +74,12 @@ pub fn tend_in_the_background(memory_bytes: u64) -> io::Result<()> {
         }
     };
     thread::Builder::new().name("memory".into()).spawn(tend).map(drop)
+}
+
+/// Whether over half of the machine's memory is available, by this text of `/proc/meminfo`.
+fn has_plenty(meminfo: &str) -> bool {
+    let kib = |name| meminfo.split_once(name)?.1.split_whitespace().next()?.parse::<u64>().ok();
+    kib("MemAvailable:").zip(kib("MemTotal:")).is_some_and(|(available, total)| available > total / 2)
 }
 
 /// A time over which the process's use of the processor is judged.
@@ -131,6 +143,12 @@ mod tests {
         let kept_bytes = resident_bytes().unwrap();
         thread::spawn(give_back).join().unwrap();
         assert!(resident_bytes().unwrap() + (50 << 20) < kept_bytes);
+    }
+
+    #[test]
+    fn a_machine_has_plenty_only_if_it_says_that_over_half_is_available() {
+        let says = |kib| format!("MemTotal:       1000 kB\nMemFree:   1 kB\nMemAvailable:    {kib} kB\n");
+        assert_eq!([says(501), says(500), String::new()].map(|it| has_plenty(&it)), [true, false, false]);
     }
 
     #[test]

@@ -4,6 +4,9 @@
 //! of that. But the first touch of one can take milliseconds, so no thread that serves requests ever gets one by itself. A thread
 //! of our own makes them, a little ahead of the highest block that has been handed out. That also spares the others all faults
 //! of a growing heap. See `journal/huge-pages.md`.
+//!
+//! Where the heap has got there first, small pages must be **joined**. Linux then waits for every core, which on a busy machine takes tens of
+//! milliseconds. So that is left until nothing else is due, or the thread would never catch up. See `journal/opening.md`.
 
 use std::ffi::{c_int, c_void};
 use std::fs;
@@ -39,8 +42,10 @@ pub fn note(block: *mut u8, bytes: usize) -> *mut u8 {
 /// The part of the heap that may have huge pages.
 pub struct HugePages {
     range: Range<usize>,
-    /// Those before this have been made.
+    /// All memory before this has pages.
     next: usize,
+    /// Where those may be small ones.
+    unjoined: Vec<usize>,
 }
 
 impl HugePages {
@@ -58,23 +63,51 @@ impl HugePages {
         let start = arena.start.next_multiple_of(PAGE_BYTES);
         START.store(start, Relaxed);
         let bytes = arena.end.saturating_sub(start).min(most_bytes.min(ARENA_BYTES as u64) as usize);
-        Some(Self { range: start..start + bytes / PAGE_BYTES * PAGE_BYTES, next: start })
+        Some(Self {
+            range: start..start + bytes / PAGE_BYTES * PAGE_BYTES,
+            next: start,
+            unjoined: Vec::new(),
+        })
+    }
+
+    /// Whether there is anything to [make](Self::make).
+    pub fn are_due(&self) -> bool {
+        self.next < self.due(REACHED_BYTES.load(Relaxed)) || !self.unjoined.is_empty()
+    }
+
+    fn due(&self, reached_bytes: usize) -> usize {
+        self.range.end.min(self.range.start + reached_bytes + AHEAD_BYTES)
     }
 
     /// Makes those that are due, for no longer than about [`MOST_TIME`].
     pub fn make(&mut self) {
-        let (began, due) = (Instant::now(), self.range.start + REACHED_BYTES.load(Relaxed) + AHEAD_BYTES);
-        while self.next < due.min(self.range.end) && began.elapsed() < MOST_TIME {
-            touch_a_free_page();
-            // Collapsing does nothing where no page is in use. Afterwards no other thread may get one, should this be given back.
-            [HUGEPAGE, COLLAPSE, POPULATE_WRITE, NOHUGEPAGE].into_iter().for_each(|it| advise(self.next, it));
-            self.next += PAGE_BYTES;
+        let began = Instant::now();
+        while began.elapsed() < MOST_TIME
+            && let Some((page, advice)) = self.next_step(REACHED_BYTES.load(Relaxed))
+        {
+            if advice == COLLAPSE {
+                touch_a_free_page();
+            }
+            // Afterwards no other thread may get one, should this be given back.
+            [HUGEPAGE, advice, NOHUGEPAGE].into_iter().for_each(|it| advise(page, it));
         }
+    }
+
+    /// The page that is most urgent, and what it needs.
+    fn next_step(&mut self, reached_bytes: usize) -> Option<(usize, c_int)> {
+        let page = self.next;
+        if page >= self.due(reached_bytes) {
+            return self.unjoined.pop().map(|page| (page, COLLAPSE));
+        }
+        self.next += PAGE_BYTES;
+        self.unjoined.extend((page < self.range.start + reached_bytes).then_some(page));
+        Some((page, POPULATE_WRITE))
     }
 
     /// Free memory has been given back, which has broken them up.
     pub fn on_given_back(&mut self) {
         self.next = self.range.start;
+        self.unjoined.clear();
     }
 }
 
@@ -113,11 +146,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn none_is_joined_while_the_heap_could_outgrow_its_pages_and_no_fresh_one_ever() {
+        const AHEAD: usize = AHEAD_BYTES / PAGE_BYTES;
+        let mut pages = HugePages { range: 0..ARENA_BYTES, next: 0, unjoined: Vec::new() };
+        let mut steps = |reached: usize, most| {
+            let steps = std::iter::from_fn(|| pages.next_step(reached * PAGE_BYTES)).take(most);
+            Vec::from_iter(steps.map(|(page, advice)| (page / PAGE_BYTES, advice)))
+        };
+        let filled = |pages: Range<usize>| pages.map(|page| (page, POPULATE_WRITE));
+        assert_eq!(steps(3, AHEAD + 4), Vec::from_iter(filled(0..AHEAD + 3).chain([(2, COLLAPSE)])));
+        let then = filled(AHEAD + 3..AHEAD + 9).chain([(1, COLLAPSE), (0, COLLAPSE)]);
+        assert_eq!(steps(9, usize::MAX), Vec::from_iter(then));
+    }
+
+    #[test]
     fn they_are_made_up_to_the_limit_and_change_no_block() {
         let block = Vec::from_iter(0..PAGE_BYTES as u32);
         let Some(mut pages) = HugePages::find(20 * PAGE_BYTES as u64 + 1) else { return };
         let blocks = Vec::from_iter((0..100_000).map(Box::new));
-        while pages.next < pages.range.end {
+        while pages.are_due() {
             pages.make();
         }
         pages.make();
