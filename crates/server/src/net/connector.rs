@@ -575,9 +575,11 @@ fn identity(node: NodeId, generation: Generation) -> PeerIdentity {
 pub(crate) fn ready(stream: Stream) -> io::Result<Channel> {
     let channel = Channel::detach(stream)?;
     let socket = SockRef::from(&channel.tcp);
-    socket.set_tcp_keepalive(
-        &TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(UNACKED_TIMEOUT),
-    )?;
+    // Thousands of probes at once lose some, and each of those ends its link. Within one machine no peer vanishes unnoticed.
+    if !channel.tcp.local_addr()?.ip().to_canonical().is_loopback() {
+        let silence = Duration::from_secs(fastrand::u64(18..=30));
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(silence).with_interval(UNACKED_TIMEOUT))?;
+    }
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKED_TIMEOUT))?;
     Ok(channel)

@@ -54,3 +54,10 @@ fn a_link_that_has_broken_is_mended() {
     rig.run_until(|rig| !rig.events.is_empty());
     assert_eq!(rig.dials(REST_US, |_| true).0, [SHARDS - 1]);
 }
+
+#[tokio::test]
+async fn an_idle_link_within_one_machine_sends_no_probes() {
+    let tcp = tokio::net::TcpStream::from_std(connection().0.tcp).unwrap();
+    let channel = crate::net::connector::ready(skein_trust::Stream::Left(tcp)).unwrap();
+    assert!(!socket2::SockRef::from(&channel.tcp).keepalive().unwrap());
+}
