@@ -129,7 +129,9 @@ fn only_where_shards_outnumber_cores_do_nodes_take_turns_and_connect_ahead_of_a_
             eventually("a link to each shard", || {
                 cluster.metric("s0a", "skein_peer_connections", |_| true) >= 11
             });
-            assert_eq!(cluster.metric("s0a", "skein_cross_shard_messages_received_total", |_| true), 0);
+            // Having restarted, it has asked a few shards for its own shard's time. The links bring it nothing else.
+            let is_other = |labels: &str| !labels.contains(r#"kind="time""#);
+            assert_eq!(cluster.metric("s0a", "skein_peer_messages_received_total", is_other), 0);
         }
     }
 }
