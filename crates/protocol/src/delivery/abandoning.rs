@@ -115,6 +115,23 @@ impl Scheduler {
     }
 }
 
+/// A part has come late or again. If a query has overtaken it, and has had it abandoned, only now are all its `destinations` known. They keep
+/// its keys until they are told, and its next attempt needs those. Of two, the other has asked.
+#[cold]
+pub(super) fn tell_of_refusal(scheduler: &mut Scheduler, id: TxnId, destinations: &[ShardId], env: &mut Env) {
+    let others = env.audience(id, destinations).into_iter().filter(|&to| to != id.delegate);
+    match scheduler.ends.get(&id) {
+        _ if destinations.len() < 3 || scheduler.open.contains_key(&id) => {}
+        Some(Ending::OnCommit(Outcome::Refused)) => {
+            scheduler.ends.queriers.entry(id).or_default().extend(others)
+        }
+        None if env.txn_table.ended.get(id).is_some_and(|it| matches!(it.outcome(), Outcome::Refused)) => {
+            others.for_each(|to| scheduler.reporter().send_status(id, to, env))
+        }
+        _ => {}
+    }
+}
+
 fn tell_delegate(id: TxnId, Objection { mark, notice }: Objection, env: &mut Env) -> Mark {
     notice.into_iter().for_each(|notice| env.cx.send(id.delegate, notice));
     mark

@@ -1,5 +1,7 @@
 //! What a transfer of leadership costs, counted in message delays, and what happens when it breaks off.
 
+mod busy;
+
 use skein_data::Output;
 
 use crate::cluster::{DELAY_US, TestCluster, TestResult, ensure, node, settings};
