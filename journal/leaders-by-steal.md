@@ -79,5 +79,5 @@ Only 3% of the slowest 1% lay near one. Far more were at leaders that [should ha
 
 ## What is left
 
-- A transfer's 75 to 100 ms of slow bookings, where the simulator counts two or three message delays. Half of that window lies before the election, at a leader that is slow anyway.
+- A transfer's 75 to 100 ms of slow bookings, where the simulator counts two or three message delays. Half of that window lies before the election, at a leader that is slow anyway. [Most of the rest was the client's](quick-transfers.md).
 - A machine that reports no steal is judged by its saves alone, as before.

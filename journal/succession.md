@@ -1,6 +1,6 @@
 # A transfer of leadership in one message delay
 
-Status: current.
+Status: current. [What it costs on real processes](quick-transfers.md) was measured later.
 
 **Problem.** A transfer was a whole election and then a search: five message delays (δ) and three saves until the heir served, and two more δ until others had found it. It abandoned the transactions
 that it overtook, and Skein's client sent all its requests again. On [noisy machines](noisy-fleet.md) leaders must move often, so that has to be cheap. `protocol/src/group/succession.rs` has the steps.

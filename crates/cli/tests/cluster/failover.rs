@@ -3,6 +3,7 @@
 use std::thread;
 
 use skein_cluster::Fault;
+use skein_cluster::resp::Reply;
 
 use crate::harness::{Cluster, commit_on, eventually, ok, text};
 
@@ -46,7 +47,7 @@ fn a_deposed_leader_gives_no_stale_read(harm: Fault, remedy: Fault) {
 
         for (client, read) in &mut clients {
             let answer = match client.receive().unwrap() {
-                skein_cluster::resp::Reply::Array(mut values) => values.swap_remove(0),
+                Reply::Array(mut values) => values.swap_remove(0),
                 answer => answer,
             };
             assert!(answer == text(fare) || answer.is_error("REFUSED"), "{read}: {answer:?}");
@@ -159,4 +160,25 @@ fn the_first_write_to_a_shard_that_has_long_had_no_majority_is_refused() {
     for key in keys {
         assert_eq!(cluster.ask("s3c", &[format!("GETSET {key} cy")]), text("ann"));
     }
+}
+
+#[test]
+fn a_leader_tells_a_client_that_has_asked_when_it_ceases_to_lead_and_then_names_its_successor() {
+    let cluster = Cluster::start(1);
+    let has = |info: &Reply, line: &str| format!("{info:?}").contains(line);
+    let mut following = None;
+    eventually("a leader to be followed", || {
+        let [leader, ..] = cluster.replicas(0);
+        let (client, _) = following.insert((cluster.connect(&leader), leader));
+        has(&client.call("INFO skein FOLLOW").unwrap(), "skein_role:leader")
+    });
+    let (mut client, former) = following.unwrap();
+    cluster.fault(Fault::Cut, &former);
+    let Reply::Array(news) = client.receive().unwrap() else { panic!("the news is no pair") };
+    assert!(news[0] == Reply::Integer(-1) && has(&news[1], "skein_role:follower"), "{news:?}");
+    cluster.fault(Fault::Heal, &former);
+    eventually("it to name the leader", || {
+        let [leader, ..] = cluster.replicas(0);
+        has(&cluster.ask(&former, &["INFO skein"]), &format!("skein_leader:{}", cluster.node(&leader).client))
+    });
 }
