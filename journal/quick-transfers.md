@@ -22,6 +22,7 @@ Status: current. It continues [A transfer of leadership in one message delay](su
 | Its reads in flight | Went on by way of the former leader, in 6δ for 2 | Are sent to the heir too |
 | Its next reads have witnesses | After up to 250, if the third replica was asked during the election | After 5 to 30 |
 | A transaction whose part a status query has overtaken | 50 more | 6 more |
+| One whose outcome the heir learns before it has voted | Up to 100 more | The heir tells the delegate |
 
 So the window was a booking's own length, the election, and the time for which clients stayed with the former leader. That one has given way because its machine is slow, so each of those requests met the slow machine twice more.
 On 4 × 3 real servers, elections took up to 13, and once 30, by clocks that differ by several. The reads of bookings that began in the next 40 ms mostly took 9 to 22, against 4.
@@ -55,12 +56,17 @@ So on calm machines the peak is shorter, but **the sum shows no gain.** In most 
 | Send the writes in flight to the heir too | Not built. A copy waits for the original's token, so it gains only if the former leader stalls. They are sent again after 50 ms, as before |
 | **The former leader names its heir** | Chosen |
 
-## A timer
+## Two timers
 
-Counting delays among busy leaders found one timer. News of an heir makes leaders ask about their open transactions at once. Where followers carry parts, a query can overtake one, and has the transaction abandoned.
+Counting delays among busy leaders found two timers.
+
+News of an heir makes leaders ask about their open transactions at once. Where followers carry parts, a query can overtake one, and has the transaction abandoned.
 Only the asker was told. A third shard kept the keys, and the next attempt waited for its timer: 65δ in all, against the usual 10. The late part names all shards, so they are now told when it comes, and the worst is 16δ.
 
-The tests are in `testing/sim/tests/sim/succession/busy.rs`, with the mutant `OvertakenPartTellsNobody`.
+A new leader repeats each open proposal, which voids its predecessor's vote for whoever hears that. If another shard then told it the outcome, it never voted. A delegate that had not yet heard from all
+shards was left to ask again, after 119δ. A delegate that is late in reading its links is enough, and the former leader often is. The new leader now passes such an outcome on, after a failover too.
+
+The tests are in `testing/sim/tests/sim/succession/busy.rs`, with the mutants `OvertakenPartTellsNobody` and `HeirKeepsOutcomeToItself`. Neither cure was in the runs above.
 
 ## Eager heirs, which lost
 
@@ -70,7 +76,7 @@ The tests are in `testing/sim/tests/sim/succession/busy.rs`, with the mutant `Ov
 | --- | --- |
 | The third replica promises unasked too | If the former leader stalls, the heir is elected after 2.3δ for 3.3. Refusals through restarts on slow disks did not change, but for one lucky schedule in ten |
 | A briefed heir keeps its store up to date | It lags by under 5 blocks for over 20, but serves no sooner. That may differ on a large and cold store, which was not tried |
-| No query abandons anything for 25 ms after a transfer | It also cured the timer. But a test of restarts on slow disks then had two refusals, where it allows none |
+| No query abandons anything for 25 ms after a transfer | It also cured the first timer. But a test of restarts on slow disks then had two refusals, where it allows none |
 
 **Wrong guesses.** I expected the heir's cold state to matter: its windows, its timeout for stalls, and its links. No request waited for the first two in the simulator. And I took the 50 ms for a retry's pause, but the first retry has none.
 

@@ -80,3 +80,22 @@ fn all_shards_hear_of_a_transaction_whose_part_a_query_has_overtaken() -> TestRe
     }
     Ok(())
 }
+
+/// The delegate has the heir's proposal before it has heard from the other shard, which tells the heir the outcome.
+#[test]
+fn an_heir_that_learns_an_outcome_before_it_has_voted_passes_that_on() -> TestResult {
+    for after_us in (2..8).map(|halves| halves * DELAY_US / 2) {
+        let mut cluster = start(settings(3))?;
+        cluster.call("s2a", "set w0 a, set w1 a")?;
+        for from in ["s1a", "s1b", "s1c"] {
+            cluster.world.lengthen(node(from)?, node("s2a")?, 10 * DELAY_US);
+        }
+        let ticket = cluster.ask("s2a", "set x0 a, set x1 a")?;
+        cluster.run(after_us)?;
+        cluster.world.transfer_leadership(node("s0a")?);
+        cluster.wait_for(ticket)?;
+        let took_us = cluster.committed_after_us(ticket)?;
+        ensure(took_us <= 25 * DELAY_US, (after_us, took_us))?;
+    }
+    Ok(())
+}
