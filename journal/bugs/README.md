@@ -537,6 +537,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [On a slow link, a large request of two shards was refused however often it was sent](large-cross-shard-request-refused-for-ever.md)
 - [A request whose transfer took longer than its deadline was always refused](long-transfer-is-always-refused.md)
 - [A backlog lost its prefetched records, and so lasted](backlog-loses-its-prefetches.md)
+- [A read got a value that was about to change](rider-is-shown-a-fare-that-is-about-to-change.md)
+- [A key's writers voted late because of another key](late-votes-outlive-their-key.md)
 - [Freed memory was given back by whichever thread was busy](freed-memory-is-given-back-by-busy-threads.md)
 - [One request stopped all others of the Rust client for ever](client-resends-one-request-for-ever.md)
 - [A shard with a small disk never gave the saved answer of a commit](small-disk-refuses-a-saved-answer.md)
