@@ -1,6 +1,6 @@
 # Huge pages, made ahead of the heap
 
-Status: current.
+Status: current. They are now [made in another order, and also while a node is idle](opening.md#the-heap).
 
 **Problem.** A booking's profile is flat, and its hottest lines are prefetch instructions, which should not wait at all. One that does is waiting for the page tables. In a virtual machine each step of that walk is itself translated.
 Huge pages had been rejected [three](hot-leader.md#stalls) [times](flat-path.md#what-lost) [before](pinned-shards.md#also-tried): their first touch stalled a serving thread for milliseconds, and separate runs showed no gain.

@@ -40,7 +40,7 @@ pub struct Args {
     /// The cores that a leader's budget of packets is for. With 0, its followers never carry any
     #[arg(long, default_value = "2")]
     budget_cores: u32,
-    /// A fault to inject a third into the run. Only later bookings then count
+    /// A fault to inject a third into the run. Only later bookings then count. With `opening`, they begin on an idle cluster
     #[arg(long, value_parser = PossibleValuesParser::new(FleetFault::NAMED.map(|(name, _)| name)).try_map(fault_named))]
     fault: Option<FleetFault>,
     /// Have leaders confirm all reads, as they do for stock clients
