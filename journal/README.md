@@ -143,7 +143,11 @@ The `Status:` line under each title says whether the entry still applies.
 - [Packets, wake-ups and syncs](packets.md)
 - [Pacing](pacing.md)
 - [Pacing by the machine's load](pacing-by-load.md)
+- [Naps that end when their work has come](stacked-waits.md)
 - [The bursts that lose runs of 60 s](bursts.md)
+- [Working through a stall](working-through-stalls.md)
+- [Whose the disk's stalls are](disk-stalls.md)
+- [The opening: from idle to the full rate](opening.md)
 - [200,000 a second on one machine](full-machines.md)
 - [Stock clients on a full machine](stock-clients-at-full-load.md)
 - [Sixty shards on one machine](sixty-shards-on-one-machine.md)
@@ -157,6 +161,7 @@ The `Status:` line under each title says whether the entry still applies.
 - [Leaders and timers that know sites](leaders-that-know-sites.md)
 - [Choosing leaders by what their hosts withhold](leaders-by-steal.md)
 - [A transfer of leadership in one message delay](succession.md)
+- [Where a transfer's time goes](quick-transfers.md)
 - [Idle shards](idle-shards.md)
 - [The slot map without a full mesh](slot-map-gossip.md)
 - [What is the least wait that these machines allow?](null-relay.md)
@@ -259,6 +264,7 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Keyspace events](keyspace-events.md)
 - [HyperLogLogs](hyperloglog.md)
 - [A shard's time without the wall clock](shard-time.md)
+- [Deadlines through an outage](outages.md)
 - [A time that agrees with the order](dating.md)
 - [One moment for each answer](one-moment.md), and [`PTTL`s of several shards in one round](between-two-ticks.md)
 - [Commands on all keys](all-keys.md)

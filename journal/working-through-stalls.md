@@ -49,6 +49,13 @@ The limit is about 120: the stall, less the 30 that a booking has to spare. In t
 **What it costs.** If the disks then hang for good, 350 ms of writes have gone out and can no longer be refused. Before, that was one window's worth. An existing test showed that impatient clients lost their quick
 refusals too, so nothing is written off while there are any. A disk that is too slow for the load has a longer queue for its first 2 s. With thousands of overdue transactions, timers are up to 15 ms later.
 
+### When the followers are lost
+
+A model testing this change found that the log also stands still when both followers are paused, and the leader cannot tell that from a stall. With up to 4,000 blocks a second across two shards, 1,920 and 1,930 then waited
+for the shard's return, against 196 in 0.4.0. The rest were refused. Each waiting block holds its key on the healthy shard too. Nothing was lost or doubled.
+
+The gain was kept, since disks stall far more often than a shard loses two replicas. To write off only while a majority still answers heartbeats might remove the cost. That has not been tried.
+
 ## The change of fare
 
 A new fare must wait for the bookings that have checked the old one and still wait for another shard. That takes one commit across shards, about 15 ms. Meanwhile the train's reads wait too. Those who had read

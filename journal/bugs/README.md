@@ -440,6 +440,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Requests never ended, or took too long
 
+- [Six tests of the store raced its own threads](store-tests-race-its-own-threads.md)
+- [Lettuce ran the rest of a block as single commands, even under ONCE](lettuce-replays-behind-its-guard.md)
 - [A crowd that reads counters on two shards starves](crowd-on-two-shards-counters-starves.md)
 - [A tail missed a shard that got its first slots, and a restore named only one silent shard](tail-misses-a-new-shard.md)
 - [An interrupted restore cannot go on once the backup's tail has grown](restore-of-a-growing-tail-cannot-go-on.md)
