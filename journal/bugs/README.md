@@ -34,6 +34,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [After a rollback, a restore took the backup of the abandoned history](restore-picks-an-abandoned-history.md)
 - [`restore --until` ended lifetimes early by the length of an outage](until-shortens-lifetimes-after-a-reboot.md)
 - [`restore --until` lacked seconds of writes after an outage, or long after a wrong clock](until-stops-at-a-later-dated-transaction.md)
+- [The tools of 0.4.0 dropped Unix deadlines from exports and restores](old-tools-drop-unix-deadlines.md)
+- [A key that `KEYS` had left out returns when the clocks go back](unlisted-key-returns-when-clocks-go-back.md)
 - [A wall clock that was wrong for a second took live keys from an export, or from later restores](wrong-clock-drops-keys-from-copies.md)
 - [A suspended machine's wrong clock ended lifetimes and tokens early](suspended-machine-ends-lifetimes-early.md)
 - [A lifetime runs before its transaction takes effect](lifetime-runs-before-its-turn.md)

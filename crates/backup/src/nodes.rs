@@ -12,6 +12,7 @@ use hyper::body::Incoming;
 use skein_client::HttpConnection;
 use skein_client::feed::Source;
 use skein_cluster::{ClusterStatus, Error, NodeConfig, NodeReport, RemoteCluster};
+use skein_data::Level;
 use skein_format::PieceFrame;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -111,9 +112,14 @@ impl Nodes {
         resolved: u64,
         yields: bool,
     ) -> Result<PieceStream> {
-        let query = if yields { "?yields" } else { "" };
-        let (mut link, path) =
-            (self.link(node).await?, format!("/backup/{}/piece/{first}/{last}/{resolved}{query}", self.id()));
+        // A node of 0.4.0 would not yield if the query said more.
+        let is_old = node.status.as_ref().is_some_and(|status| status.levels.newest < Level::FIXES);
+        let words = [(!is_old).then(|| format!("reads={}", Level::NEWEST)), yields.then(|| "yields".into())];
+        let query = Vec::from_iter(words.into_iter().flatten()).join("&");
+        let (mut link, path) = (
+            self.link(node).await?,
+            format!("/backup/{}/piece/{first}/{last}/{resolved}?{query}", self.id()),
+        );
         Ok(PieceStream {
             body: link.send(Method::GET, &path, Bytes::new()).await?,
             link,

@@ -18,10 +18,11 @@ use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 /// Its last byte is the version of the whole format.
-const MAGIC: &[u8] = b"skein backup 2";
+const MAGIC: &[u8] = b"skein backup 3";
 
-/// Version 1 has other names and no readings, but the same encodings.
-const FIRST_MAGIC: &[u8] = b"skein backup 1";
+/// These have the same encodings. Version 1 has other names and no readings. A program of version 2 would take a Unix deadline for one
+/// that never passes.
+const EARLIER_MAGICS: [&[u8]; 2] = [b"skein backup 1", b"skein backup 2"];
 
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -147,7 +148,7 @@ impl Place {
             }
             read => read.with_context(|| format!("cannot read {self}/{name}"))?,
         };
-        let rest = bytes.strip_prefix(MAGIC).or(bytes.strip_prefix(FIRST_MAGIC));
+        let rest = [MAGIC].into_iter().chain(EARLIER_MAGICS).find_map(|magic| bytes.strip_prefix(magic));
         let rest =
             rest.with_context(|| format!("{self}/{name} is damaged, or from a later version of Skein"))?;
         match rest.split_first_chunk() {

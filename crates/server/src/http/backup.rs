@@ -12,7 +12,7 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use futures_util::{FutureExt, StreamExt};
-use skein_data::{Acl, Control, Export, Rows, SLOTS};
+use skein_data::{Acl, Control, Export, Level, Rows, SLOTS};
 use skein_protocol::{PieceFrame, PieceSource, TxnTable};
 use skein_storage::Pinned;
 use tokio::runtime::Handle;
@@ -70,6 +70,7 @@ fn check_cluster(node: &Observer, cluster: u64) -> Result<(), Failure> {
 }
 
 /// Sends the slot `first`, and perhaps more up to `last`, with all changes up to the counter `resolved`. With `?yields` it goes slowly while the shard is busy.
+/// With `reads=N` the tool names the newest level that it can read.
 async fn piece(
     Extension(Restriction(acl)): Extension<Restriction>,
     State(node): State<Arc<Observer>>,
@@ -80,6 +81,16 @@ async fn piece(
     if first > last || last >= SLOTS {
         return Err((StatusCode::BAD_REQUEST, "there are no such slots"));
     }
+    let words = query.as_deref().unwrap_or_default().split('&');
+    // The tools of 0.4.0 name none, and would take a Unix deadline for one that never passes.
+    let reads = words.clone().find_map(|word| word.strip_prefix("reads=")?.parse().ok().map(Level));
+    if reads.unwrap_or(Level::DATABASES) < node.membership.levels.get().active {
+        return Err((
+            StatusCode::CONFLICT,
+            "this tool cannot read the cluster's level; use the nodes' version of skein",
+        ));
+    }
+    let yields = words.into_iter().any(|word| word == "yields");
     let permit = SENDERS.try_acquire().or(Err(unavailable("it is busy with other backups")))?;
     let (pinned, table) = checkpoint(&node, resolved).await?;
     let shard = node.membership.me.shard;
@@ -115,7 +126,6 @@ async fn piece(
         .name("backup".into())
         .spawn(work)
         .or(Err(unavailable("it cannot start a thread")))?;
-    let yields = query.is_some_and(|query| query == "yields");
     let frames = futures_util::stream::poll_fn(move |cx| frames.poll_recv(cx));
     Ok(Body::from_stream(frames.then(move |frame| {
         let transactions_per_s = if yields { node.report.lock().recent.applied_per_s } else { 0 };

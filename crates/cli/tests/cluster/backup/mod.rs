@@ -11,6 +11,7 @@ mod limits;
 #[cfg(target_os = "linux")]
 mod memory;
 mod moments;
+mod old_tools;
 mod outages;
 mod s3;
 mod stalls;

@@ -379,7 +379,7 @@ fn a_removed_shard_hands_over_its_only_whole_change_log_although_an_heir_is_down
     let later = Lines::start(&cluster).stop().parse::<Cursor>().unwrap().timestamp().counter;
     for id in ["s1a", "s1c"] {
         // This takes a checkpoint, so the restart does not record the write again.
-        cluster.get(id, &format!("/backup/{}/piece/0/0/{later}", cluster.local.config().cluster.0));
+        cluster.get(id, &format!("/backup/{}/piece/0/0/{later}?reads=5", cluster.local.config().cluster.0));
         cluster.fault(Fault::Kill, id);
         fs::remove_dir_all(cluster.local.data_dir(id).join("changes")).unwrap();
         cluster.fault(Fault::Restart, id);

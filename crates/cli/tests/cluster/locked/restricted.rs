@@ -96,7 +96,7 @@ fn a_feed_and_an_export_have_only_their_users_keys_and_no_backup_can_be_partial(
     for (node, shard, first) in [("s0a", 0, 0), ("s1a", 1, 8_192)] {
         let paths = [
             format!("/changes/{id}/{shard}/read/0/0/0/x/0?skips"),
-            format!("/backup/{id}/piece/{first}/16383/0"),
+            format!("/backup/{id}/piece/{first}/16383/0?reads=5"),
         ];
         for path in paths {
             let get = |name| {
