@@ -53,6 +53,7 @@ mod security;
 mod settings;
 mod shutdown;
 mod sites;
+mod spans;
 mod stats;
 mod steal_meter;
 mod switches;

@@ -1,6 +1,8 @@
 //! Telling whether the event loop is near its limit, and so should [lend its links](crate::net::Links).
 
-/// The load is the loop's CPU time in a span of at least this long. Time on the wall would take a crowded machine for load.
+use crate::spans::Spans;
+
+/// The load is the loop's CPU time in a span that is [usually](Spans) at least this long. Time on the wall would take a crowded machine for load.
 const SPAN_US: u64 = 100_000;
 
 /// The loop is near its limit from the first span with a load of this many percent,
@@ -15,6 +17,7 @@ pub(crate) struct LoopLoad {
     /// When the span began, and the loop's CPU time then.
     began_us: u64,
     cpu_us: u64,
+    spans: Spans,
     /// The end of the last span that was not quiet, while the loop is near its limit.
     busy_at_us: Option<u64>,
 }
@@ -22,9 +25,11 @@ pub(crate) struct LoopLoad {
 impl LoopLoad {
     /// Takes a reading of the loop's CPU time. If a span has ended, it returns whether the loop is near its limit.
     pub fn is_near_limit(&mut self, now_us: u64, cpu_us: u64) -> Option<bool> {
-        let span_us = Some(now_us - self.began_us).filter(|&span_us| span_us >= SPAN_US)?;
+        let least_us = self.spans.length_us(SPAN_US, now_us);
+        let span_us = Some(now_us - self.began_us).filter(|&span_us| span_us >= least_us)?;
         let percent = 100 * (cpu_us - self.cpu_us) / span_us;
         (self.began_us, self.cpu_us) = (now_us, cpu_us);
+        self.spans.on_ended(percent, now_us);
         if percent >= if self.busy_at_us.is_some() { QUIET_PERCENT } else { BUSY_PERCENT } {
             self.busy_at_us = Some(now_us);
         }
@@ -36,6 +41,16 @@ impl LoopLoad {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_short_burst_counts_only_if_the_loop_has_been_idle() {
+        let verdicts = [0, 40].map(|percent| {
+            let (mut load, cpu_us) = (LoopLoad::default(), SPAN_US * percent / 100);
+            load.is_near_limit(SPAN_US, cpu_us);
+            load.is_near_limit(SPAN_US + SPAN_US / 4, cpu_us + SPAN_US / 4)
+        });
+        assert_eq!(verdicts, [Some(true), None]);
+    }
 
     #[test]
     fn one_busy_span_is_enough_and_only_a_lasting_quiet_undoes_it() {
