@@ -1,6 +1,6 @@
 # The opening: from idle to the full rate
 
-Status: current. Three causes are removed. **The first 0.1 s on one machine is still slow, and so is a store whose pages are cold.**
+Status: current. Four causes are removed. **The first 0.1 s on one machine is still slow, and so is a store whose pages are cold.**
 
 **Problem.** A holiday release goes from idle to its peak in a second. On 60 shards the first 4 s had [a p99 of 114 to 754 ms](the-target-again.md#60-shards), and on one machine every traced run began with a burst.
 
@@ -12,7 +12,7 @@ Waits are of cross-shard bookings, in ms, as *median/p99*. The runs on one machi
 | Links were opened by the first message | 60 × 3 opened about 10,000 under load. With names for addresses, each dial also starts a thread | [A node links to all others](#links) once it has caught up |
 | Carriers came late | An average over spans of 125 ms took three of them | [A step is taken whole](#carriers) |
 | The heap outran its huge pages | 24 nodes took 140,000 faults a second for 4 s | [Fresh pages first](#the-heap), and an idle node keeps them |
-| The busiest leader got its threads late | It gave away its frontends after 20 to 60 ms, and its links after 100 to 200 | [Short spans after an idle one](#threads) are in a patch |
+| The busiest leader got its threads late | It gave away its frontends after 20 to 60 ms, and its links after 100 to 200 | [Short spans after an idle one](#threads) |
 
 ## Links
 
@@ -54,7 +54,7 @@ So an idle node that has once had 48 MiB may hold a few hundred MB more than bef
 
 ## Threads
 
-In [the patch](patches/short-spans.patch), for 100 ms after a span with a load under 10%, spans have a fifth of their length. A false alarm costs a thread for a second.
+For 100 ms after a span with a load under 10%, spans have a fifth of their length. A false alarm costs a thread for a second.
 
 | 8 × 3 at 130,000, in turn | The p99 of the first second | Of the first 5 s | Medians from 2 to 5 s | CPU, µs | Faults in the first second |
 | --- | --- | --- | --- | --- | --- |
@@ -63,6 +63,16 @@ In [the patch](patches/short-spans.patch), for 100 ms after a span with a load u
 | And spans of a quarter and a fifth of their length | 64; 56 | 59; 53 | 27 to 29 | 140; 139 | 77,000; 77,000 |
 
 The last row was a prototype, whose frontends' spans were always short. **The heap's cure lowers the median, and was not shown to lower the p99:** both its runs had bursts between 1 and 4 s, which I did not trace.
+
+Three more rounds, on another machine, had the spans as they are built:
+
+| 8 × 3 at 130,000, in turn | The p99 of the first second | Of the first 5 s | CPU, µs | Faults in the first second, thousands |
+| --- | --- | --- | --- | --- |
+| Neither cure | 145; 89; 101 | No answer; 80; 656 | 152; 144; 159 | 183; 157; 168 |
+| The heap's | 117; 101; 76 | 92; 94; 60 | 138; 140; 139 | 91; 96; 85 |
+| **Both** | **47; 80; 41** | 113; 57; 38 | 138; 139; 134 | 78; 85; 67 |
+
+The host withheld some time in the first round and a little in the third, which may be why the runs without a cure fell behind. The 113 is a burst from 3 s on. **Only one of the three kept the bound for its first 5 s.**
 
 ## What lost
 
@@ -89,4 +99,4 @@ which took up to a core. Most are the wallets themselves. A store that has only 
 
 Wider reads save processor time, but move twice the bytes in just the moment that is short of time. On a crowded machine they began at 483 and 200, against 149 and 123.
 
-**The first tenth on a full machine.** In every run above, the first 0.1 s had a median of 32 to 49, against 28 later. The busiest leader has little slack at this rate, so what it loses to cold caches and to its first decisions takes it 0.2 s to make up. I did not separate those.
+**The first tenth on a full machine.** In every run above, the first 0.1 s had a median of 28 to 49, against 25 to 28 later. The busiest leader has little slack at this rate, so what it loses to cold caches and to its first decisions takes it 0.2 s to make up. I did not separate those.
