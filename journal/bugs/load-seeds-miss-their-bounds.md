@@ -1,6 +1,6 @@
 # Some load seeds miss a bound on recovery, goodput or bystanders
 
-Status: open, in 1 of 200 seeds. Seeds 32 and 148 have passed since the fixes of 0.5.0, perhaps only by reshuffling. The main cause of slow recoveries is [fixed](#resends-yield).
+Status: open, in 3 of 200 seeds. Seeds 26 and 32 passed for a while, and fail again since leaders work through stalls. Whether that is more than a reshuffle was not traced. The main cause of slow recoveries is [fixed](#resends-yield).
 
 ## How it showed
 
