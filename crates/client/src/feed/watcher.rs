@@ -32,12 +32,15 @@ pub(super) struct Watcher {
     reason: String,
     /// The [latest doubt](latest_doubt), if that has been asked for since it last got further.
     doubt: Option<u64>,
+    /// The reader's position when it last got further. It may have got far beyond that, as while another shard was down.
+    heard_at: u64,
 }
 
 impl Watcher {
     pub fn new(nodes: Arc<Nodes>, name: Arc<str>, shard: ShardId) -> Self {
         let (replicas, now) = (Replicas::new(nodes.clone(), shard), Instant::now());
-        Self { replicas, nodes, name, due: now, heard: now, turned: now, reason: String::new(), doubt: None }
+        let (reason, doubt, heard_at) = (String::new(), None, u64::MAX);
+        Self { replicas, nodes, name, due: now, heard: now, turned: now, reason, doubt, heard_at }
     }
 
     /// Why it has got no further for some seconds, if that is so.
@@ -62,7 +65,7 @@ impl Watcher {
                 signs.extend(frames.into_iter().map(Sign::Frame));
                 if has_news {
                     (self.heard, self.turned, self.replicas.failures) = (Instant::now(), Instant::now(), 0);
-                    self.doubt = None;
+                    (self.doubt, self.heard_at) = (None, position);
                 } else if directory.is_removed(shard) {
                     signs.push(Sign::End);
                 } else if self.turned.elapsed() > STALLED_AFTER || !status.is_success() {
@@ -78,13 +81,13 @@ impl Watcher {
         }
         // A node that takes it for an owner may have heard of the very flip that has been lost.
         let is_silent = self.heard.elapsed() > SILENT_AFTER && !directory.owners.contains(&shard);
-        if is_silent && self.may_be_passed(want.above).await {
+        if is_silent && self.may_be_passed(want.above.min(self.heard_at)).await {
             signs.push(Sign::Silence);
         }
         Ok(signs)
     }
 
-    /// Whether no shard can have lost a move to this one, which has been heard up to the counter `above`.
+    /// Whether no shard can have lost a move to this one, given that it and they have all been heard up to the counter `above`.
     async fn may_be_passed(&mut self, above: u64) -> bool {
         if self.doubt.is_none() {
             self.doubt = latest_doubt(&self.nodes).await;

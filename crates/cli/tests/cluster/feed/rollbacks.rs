@@ -1,7 +1,10 @@
 //! Shards go back to copies that were made after a cursor, so the cursor itself shows nothing wrong.
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use super::*;
 
+const FIRST: [&str; 3] = ["s0a", "s0b", "s0c"];
 const SECOND: [&str; 3] = ["s1a", "s1b", "s1c"];
 
 /// How long a feed usually waits for a shard without slots.
@@ -20,6 +23,14 @@ fn until_it_fails(cluster: &Cluster, cursor: &str, whole: &[Value]) {
     }
     assert_eq!(shown, whole);
     fails_saying(&mut from(cluster, &feed.cursor), "rolled back");
+}
+
+#[track_caller]
+fn shows_nothing(feed: &Lines) {
+    let end = Instant::now() + 3 * PASSES_AFTER;
+    while let Ok(line) = feed.lines.recv_timeout(end.saturating_duration_since(Instant::now())) {
+        assert!(line.contains(r#""changes":[]"#), "the feed should wait, but shows {line}");
+    }
 }
 
 /// Once this returns, the key's shard has committed whatever it did to the key before.
@@ -104,7 +115,6 @@ fn the_feed_passes_over_no_write_to_a_new_shard_that_has_passed_the_slots_of_a_l
 
 #[test]
 fn the_feed_passes_over_no_write_to_the_target_of_a_lost_move_that_is_down() {
-    const FIRST: [&str; 3] = ["s0a", "s0b", "s0c"];
     let mut cluster = Cluster::start(1);
     let cursor = Lines::start(&cluster).stop();
     cluster.resize("add-shard");
@@ -135,10 +145,7 @@ fn the_feed_passes_over_no_write_to_the_target_of_a_lost_move_that_is_down() {
         [Fault::Kill, Fault::Restart].into_iter().for_each(|fault| cluster.fault(fault, id));
         eventually("a write", || cluster.ask(id, &["SET seat later"]) == ok());
     }
-    let (feed, end) = (Lines::resume(&cluster, &cursor), Instant::now() + 3 * PASSES_AFTER);
-    while let Ok(line) = feed.lines.recv_timeout(end.saturating_duration_since(Instant::now())) {
-        assert!(line.contains(r#""changes":[]"#), "the feed should wait, but shows {line}");
-    }
+    shows_nothing(&Lines::resume(&cluster, &cursor));
     SECOND.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
     until_it_fails(&cluster, &cursor, &[]);
 }
@@ -157,4 +164,30 @@ fn the_feed_goes_on_while_a_shard_without_slots_is_down_and_follows_it_afterward
     cluster.move_slots("0-16383", 1);
     overwrite(&cluster, "wallet");
     assert_eq!(feed.transaction(), json!([set("wallet", "last")]));
+}
+
+#[test]
+fn a_running_feed_waits_for_the_target_of_a_lost_move_that_it_has_heard_beyond_the_copies() {
+    let mut cluster = Cluster::start(1);
+    cluster.resize("add-shard");
+    let (feed, scratch) = (Lines::start(&cluster), tempfile::tempdir().unwrap());
+    let (copy, pid) = (|id| scratch.path().join(id), Pid::from_child(&feed.process));
+    FIRST.into_iter().for_each(|id| cluster.fault(Fault::Kill, id));
+    FIRST.into_iter().for_each(|id| skein_check::disk::copy(&cluster.local.data_dir(id), &copy(id)).unwrap());
+    // Meanwhile the feed hears only the empty shard.
+    std::thread::sleep(PASSES_AFTER);
+    kill_process(pid, Signal::STOP).unwrap();
+    FIRST.into_iter().for_each(|id| cluster.fault(Fault::Restart, id));
+    cluster.wait_until(ClusterStatus::is_healthy);
+    cluster.move_slots("0-16383", 1);
+    eventually("a write", || cluster.ask("s0a", &["SET wallet lost"]) == ok());
+    cluster.local.stop().unwrap();
+    for id in FIRST {
+        std::fs::remove_dir_all(cluster.local.data_dir(id)).unwrap();
+        std::fs::rename(copy(id), cluster.local.data_dir(id)).unwrap();
+    }
+    FIRST.into_iter().for_each(|id| cluster.fault(Fault::Reboot, id));
+    eventually("a write", || cluster.ask("s0a", &["SET seat later"]) == ok());
+    kill_process(pid, Signal::CONT).unwrap();
+    shows_nothing(&feed);
 }
