@@ -30,7 +30,12 @@ impl Backups {
             _ => '_',
         };
         // The end of a long name has the hash that tells it from others.
-        let place = place[place.len().saturating_sub(MAX_PLACE_BYTES)..].iter().map(for_label).collect();
+        let place: String =
+            place[place.len().saturating_sub(MAX_PLACE_BYTES)..].iter().map(for_label).collect();
+        // One of 0.4.0 that has died, or whose stop was missed, is most likely this one now. A live one reports again.
+        if !self.0.contains_key(&place) {
+            self.0.remove("");
+        }
         let old = self.0.insert(place, standing);
         if self.0.len() > MAX_BACKUPS {
             let least = self.0.iter().min_by_key(|(_, it)| (it.is_following, it.reach_ms));
@@ -48,6 +53,16 @@ impl Backups {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_place_takes_over_from_a_nameless_backup_unless_that_reports_again() {
+        let (mut backups, standing) = (Backups::default(), Standing { reach_ms: 1, is_following: true });
+        let mut after = |place: &str| {
+            backups.note(place.as_bytes(), standing);
+            Vec::from_iter(backups.at(1).into_iter().map(|(place, _)| place)).join(",")
+        };
+        assert_eq!(["", "far", "", "far"].map(&mut after), ["", "far", ",far", ",far"]);
+    }
 
     #[test]
     fn stopped_backups_make_room_first_and_any_name_is_fit_for_a_label() {
