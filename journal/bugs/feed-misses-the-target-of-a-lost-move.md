@@ -27,7 +27,7 @@ No stored format changes. A node of 0.3.0 answers a gap with its latest stretch,
 Only the target knows of the writes to it. Take two histories: in one an empty shard dies, and in the other it gets slots and writes, dies, and all other shards go back to copies from before the move.
 The living nodes then have the same folders in both, so a feed must wait in both or in neither. At first it waited in neither, since a shard is in the roster before its servers run, and waiting would stop feeds and backups of a cluster that serves.
 
-But the second history needs a start on disks for which no seal and no running peer vouches, and the [census](../rollback-tolerance.md) knows when that is so. Such a replica notes its clock, which is above every cursor that its disk can serve. A majority then has that **doubt**, and keeps it through restarts.
+But the second history needs a start on disks for which no seal and no running peer vouches, and the [census](../rollback-tolerance.md) knows when that is so. Such a replica notes [the time](running-feed-passes-over-a-lost-move.md). A majority then has that **doubt**, and keeps it through restarts.
 Before a reader passes over a silent bystander, it asks a majority of each shard with slots (`client/src/feed/doubts.rs`). If one has a doubt since the cursor, it waits until the bystander is back or removed, and says so. Failovers, rolling reboots and later cursors wait for nothing.
 
 The doubt follows the directory in a node's answer, where readers of 0.4.0 do not look. No level is needed.

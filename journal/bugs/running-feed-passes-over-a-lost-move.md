@@ -11,9 +11,17 @@ The feed went on with later writes, without that one and without an error. If it
 
 The reader compared a shard's doubt with how far it had heard the empty shard. While the first shard was down, that had got beyond the clock in the copies. So the doubt seemed to be from before all that mattered.
 
+The doubt could also be below the cursor itself. It was the saved clock, which can lag behind the ticks in the log. That showed once the first cause was cured.
+
 ## Fix
 
-It also compares the doubt with its own position when it last heard the empty shard (`client/src/feed/watcher.rs`). No copy that can serve the reader has a clock below that. Its present position would not do, since that passes the doubt before the silence is noticed.
+It also compares the doubt with its own position when it last heard the empty shard (`client/src/feed/watcher.rs`). Its present position would not do, since that passes the doubt before the silence is noticed.
+
+And a doubt is now at least the wall clock of the recovery.
+
+## What is left
+
+If the wall clocks of most replicas are behind the copies at that recovery, the doubt can still be too low. It would have to take in the ticks of the log and the checkpoint.
 
 ## Cost
 

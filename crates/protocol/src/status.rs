@@ -33,7 +33,7 @@ pub struct Status {
     pub complete: bool,
     /// See [`Settings::rollback_tolerance`](crate::Settings::rollback_tolerance).
     pub rollback_tolerance: u8,
-    /// Its clock when it recovered, if too many of the disks may have been old copies to rule out a rollback of the shard. Otherwise 0.
+    /// The later of its two clocks when it recovered, if too many of the disks may have been old copies to rule out a rollback of the shard. Otherwise 0.
     pub doubted_clock: u64,
     /// What it has found to be missing from the disk that it started with.
     pub disk_loss: Option<DiskLoss>,

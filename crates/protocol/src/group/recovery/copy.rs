@@ -141,8 +141,9 @@ impl Group {
         if self.unsafe_recovery.is_none() && census.is_sufficient(cx.settings.rollback_tolerance) {
             self.hard.lineage.recovered = self.hard.epochs.of(cx.me);
         }
-        if !census.is_sufficient_however_many_are_old() {
-            self.doubted_clock = self.hard.clock;
+        // A reader's tick can take a cursor beyond the saved clock, up to the wall clock.
+        if self.hard.clock > 0 && !census.is_sufficient_however_many_are_old() {
+            self.doubted_clock = self.hard.clock.max(cx.wall_us);
         }
         self.incarnation = Some(incarnation);
         let mut follower = Follower::new(cx);
