@@ -258,6 +258,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 - [A node that has not heard of a removal omits that shard's keys on its cluster port](stale-heir-omits-a-removed-shards-share.md)
 - [Feeds and backups overlooked the forced recovery of a shard that got its first slots after their cursor](reader-overlooks-a-forced-target.md)
 - [A feed missed the target of a move whose source was rolled back](feed-misses-the-target-of-a-lost-move.md)
+- [A running feed passed over the target of a lost move](running-feed-passes-over-a-lost-move.md)
 - [After a rollback to copies made after its cursor, a feed showed halves of transactions](feed-shows-halves-after-a-rollback.md)
 - [A script's `KEYS` listed all shards at a cluster port](script-keys-ignores-the-cluster-port.md)
 - [`restore --until` could restore half a transaction from a backup of 0.2.0](until-halves-a-transaction-of-an-old-backup.md)
@@ -586,6 +587,8 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 ## Misleading reports, and small ones
 
 - [Second backup hides a dead one](second-backup-hides-a-dead-one.md)
+- [A following backup of 0.4.0 paged for a week after its upgrade](upgraded-backup-pages-for-a-week.md)
+- [A guarded block fills Lettuce's bounded queue](guarded-block-fills-lettuces-queue.md)
 - [Restart silences a dead backup and feed](restart-silences-a-dead-backup-and-feed.md)
 - [Removed shard pages as not serving](removed-shard-pages-as-not-serving.md)
 - [One rider's name stops the railway example's confirmations](long-name-stops-the-examples-letters.md)
