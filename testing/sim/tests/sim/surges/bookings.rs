@@ -128,9 +128,9 @@ fn a_busy_leader_works_on_while_all_disks_stall_and_has_soon_caught_up() -> Test
     railway.stall_all_disks(300);
     railway.run(300, RIDERS_PER_MS)?;
     let unread = railway.waiting.iter().filter(|(_, rider)| !rider.has_read).count() as u64;
-    ensure(unread <= 20 * RIDERS_PER_MS, unread)?;
+    ensure(unread <= 10 * RIDERS_PER_MS, unread)?;
     railway.run(200, RIDERS_PER_MS)?;
-    let later = railway.riders_of(back_us + 80 * DELAY_US..u64::MAX)?;
+    let later = railway.riders_of(back_us + 35 * DELAY_US..u64::MAX)?;
     let longest_us = later.iter().map(|(_, waited_us)| *waited_us).max();
     ensure(longest_us <= Some(50 * DELAY_US), longest_us)
 }
