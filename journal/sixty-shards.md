@@ -8,7 +8,7 @@ Status: planned.
 
 These were written down before any machine was borrowed. One machine cannot answer them: it has no tunnels and no neighbours, and 180 nodes fill its cores. A smaller cluster has denser links or idler leaders than the target.
 
-1. On 3 × 3 servers: do the steps work, with a kill, a pause, a lost zone and a change of build? How much history does a disk take?
+1. On 4 × 3 servers: do the steps work, with a kill, a pause, a lost zone and a change of build? How much history does a disk take?
 2. On 60 × 3 servers of three cores, chosen as the 96 shards' were, with 40 million riders and full disks: does 157,000 a second keep a cross-shard p99 of 50 ms for 60 s, with no fault, a killed leader and a paused one?
    Does `skein bench` then say that it held? No run gets a warm-up or a rest after its loading.
 3. In the first 5 s after an idle minute, is that p99 within 1.25 times the relay's?
