@@ -16,3 +16,16 @@ These were written down before any machine was borrowed. One machine cannot answ
 5. Where does the time go, and why are the slowest 1% slow?
 
 The budget is 700 core-hours, of which the first question may take 25.
+
+## The plan
+
+210 servers and 78 generators have 806 cores, and 716 once the 30 worst servers are gone. The rehearsal took 27,000 core-seconds.
+
+| Minutes | Step | Core-seconds |
+| --- | --- | --- |
+| 0 to 6 | The machines start, and are probed for 60 s | 290,000 |
+| 6 to 9 | The stores are grown | 130,000 |
+| 9 to 12 | The relay, to set the delay, and again after an idle minute | 130,000 |
+| 12 to 22 | The very first sale, after an idle minute. Then no fault, a kill, a pause and a lost zone | 430,000 |
+| 22 to 33 | The relay and the opening again, and repeats | 470,000 |
+| 33 to 50 | The same on a later build, if there is one, and the relay | 730,000 |
