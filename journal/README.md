@@ -191,6 +191,8 @@ Each is of the commit that it names. [The manual](../docs/performance.md) has th
 - [Where does a booking's time go on 180 servers?](where-the-time-goes.md)
 - [The main job on 2 TB of real rows](two-terabytes.md)
 - [The target again, on chosen machines](the-target-again.md)
+- [Sixty shards, from the first second](sixty-shards.md)
+- [The work on the tail, in sum](the-tail.md)
 - [More data than memory](more-data-than-memory.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [Two hours with restarts](soak.md)

@@ -27,4 +27,4 @@ The sixth has a larger cache. No assertion was dropped.
 
 ## Test
 
-With the first four mended, 66 of 67 runs under the stalls passed. The other showed the sixth.
+With the first four mended, 66 of 67 runs under the stalls passed. The other showed the sixth. With all six mended, 44 of 44 passed. A model that did not write these changes found them as strict as before.
