@@ -11,7 +11,7 @@ Six models worked side by side, each on one cause. Their pages say what each cha
 | A lost zone there | 50 ms | **214** | [Transfers](quick-transfers.md) |
 | 8 × 3 at 160,000 for 60 s | Holds five times in five | **Twice in five,** as did 0.4.0 | [The disk](disk-stalls.md) |
 | The median there | 18 ms | **18.5,** against 22.2 | [Naps](stacked-waits.md) |
-| Slow time after a stall of 150 ms | 0.3 s | 0.24 to 0.28, against 0.28 to 0.66, with the busiest loop as full as at 160,000 | [Stalls](working-through-stalls.md) |
+| Slow time after a stall of 150 ms | 0.3 s | **0.4 to 0.6,** against 0.6 to 1.4 | [Stalls](working-through-stalls.md) |
 
 ## One machine, in turn with 0.4.0
 
@@ -37,6 +37,21 @@ scripts/measure --shards 8 --rate 160000 --duration 60s --seed SEED
 | | New | No | 23.0 | 650 | 99 | 0 | 20.6 | 0.1 | 184 |
 
 Without the three runs that the host disturbed, the medians are 18.7 to 22.2 and 17.9 to 19.3. Those ranges overlap. A booking costs about 5 µs more than in 0.4.0, of which the earlier wake-ups explain 2.6 and the fixes 1 to 2.
+
+### Stalls and kills
+
+The same two builds ran three more pairs of each at 160,000. All disks were stalled for 150 ms three times in 15 s, by a preloaded library. The runs with `--fault kill` lasted 20 s, and all six held. No booking went unanswered.
+
+| Seed | Build | Slow after each stall, s | With a kill: median | Cross-shard p99 | p99 of the affected |
+| --- | --- | --- | --- | --- | --- |
+| 327621 | 0.4.0 | 1.4, 0.8, 0.7 | 21.0 | 154 | 269 |
+| | New | 0.5, 0.4, 0.4 | 18.7 | 33.4 | 87 |
+| 327622 | 0.4.0 | 0.8, 0.7, 0.8 | 19.8 | 44.3 | 121 |
+| | New | 0.6, 0.4, 0.5 | 18.6 | 35.8 | 89 |
+| 327623 | 0.4.0 | 0.7, 0.9, 0.6 | 19.2 | 34.9 | 88 |
+| | New | 0.4, 0.4, 0.4 | 18.1 | 34.7 | 112 |
+
+So the recovery takes half as long, but not the 0.26 s that [a lower rate without the profile](working-through-stalls.md) had suggested. No time was left to find the rate that holds every time.
 
 ## What stands in the way
 

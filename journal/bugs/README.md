@@ -586,6 +586,7 @@ Each file's status line says whether the bug is fixed, and [the known issues](..
 
 ## Misleading reports, and small ones
 
+- [The status called a serving shard unavailable](status-deposes-a-sound-leader.md)
 - [Second backup hides a dead one](second-backup-hides-a-dead-one.md)
 - [A following backup of 0.4.0 paged for a week after its upgrade](upgraded-backup-pages-for-a-week.md)
 - [A guarded block fills Lettuce's bounded queue](guarded-block-fills-lettuces-queue.md)

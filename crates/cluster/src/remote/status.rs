@@ -336,7 +336,7 @@ impl ClusterStatus {
 }
 
 impl ShardStatus {
-    /// The replica that leads under the shard's highest ballot.
+    /// The replica that leads, and has not been deposed.
     pub fn leader(&self) -> Option<&NodeReport> {
         self.nodes.iter().find(|node| node.role == Some(Role::Leader))
     }
@@ -371,11 +371,16 @@ impl ShardStatus {
         }
     }
 
+    /// A replica that was cut off as it stood for election keeps its higher ballot. That deposes no leader whom a majority still follows.
     fn demote_deposed_leaders(&mut self) {
         let ballot = |node: &NodeReport| node.status.as_ref().map(|status| status.ballot);
         let highest = self.nodes.iter().map(ballot).max().flatten();
+        let leaders = self.nodes.iter().filter(|node| node.role == Some(Role::Leader));
+        let latest = leaders.map(ballot).max().flatten();
+        let following = self.nodes.iter().filter(|node| node.is_active() && ballot(node) == latest).count();
+        let current = if following > self.nodes.len() / 2 { latest } else { highest };
         for node in &mut self.nodes {
-            if node.role == Some(Role::Leader) && ballot(node) < highest {
+            if node.role == Some(Role::Leader) && ballot(node) < current {
                 node.role = Some(Role::Follower);
                 node.problem = Some("has not heard that it no longer leads; check its network".to_owned());
             }
@@ -460,6 +465,29 @@ mod tests {
         let status = ClusterStatus::from_answers(&config, answers.into_iter());
         assert_eq!(roles(&status), ["follower", "leader", "down"]);
         assert!(status.is_serving() && !status.is_healthy());
+    }
+
+    #[test]
+    fn a_leader_that_a_majority_follows_leads_although_a_cut_off_replica_has_promised_more() {
+        let config = one_shard();
+        let roles_of = |others: [(Role, u64); 2]| {
+            let nodes = ["s0a", "s0b", "s0c"].into_iter().zip([(Role::Leader, 3)].into_iter().chain(others));
+            let answers = nodes.map(|(id, (role, ballot))| {
+                Ok(NodeStatus {
+                    cluster: config.cluster,
+                    id: id.into(),
+                    role,
+                    ballot,
+                    ..NodeStatus::default()
+                })
+            });
+            roles(&ClusterStatus::from_answers(&config, answers))
+        };
+        assert_eq!(roles_of([(Role::Follower, 3), (Role::Follower, 4)]), ["leader", "follower", "follower"]);
+        assert_eq!(roles_of([(Role::Follower, 4), (Role::Follower, 4)]), ["follower"; 3]);
+        assert_eq!(roles_of([(Role::Recovering, 3), (Role::Follower, 4)])[0], "follower");
+        // The nodes answer at different moments.
+        assert_eq!(roles_of([(Role::Follower, 3), (Role::Leader, 4)]), ["follower", "follower", "leader"]);
     }
 
     #[test]
